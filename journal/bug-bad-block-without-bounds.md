@@ -7,7 +7,7 @@ and either 0.1.0 wrote that table or the range's bound shared its first 123 byte
 
 **Cause.** Only the bounds in a table's index show that a bad block held no key of a range. A table of 0.1.0 had none until it was compacted, which may be never, and newer ones kept 123 bytes of each.
 
-**Fix for old tables.** When the scrub has found a table without bounds sound, it has it written again (`engine/renew.go`), if a copy of that table would leave the disk its margin.
+**Fix for old tables.** When the scrub has found a table without bounds sound, it has it written again (`engine/renew.go`), if the tables that this rewrites would leave the disk its margin.
 Pebble has no call for that. So the scrub ingests the deletion of a key that lies within the table and is too long to exist, and compacts there.
 
 **Fix for long bounds.** A block whose bounds are cut short has a second property (`engine/longbounds.go`). One digest shows that its first key is just where a range ends, as it is after a split by size or load.
@@ -35,5 +35,5 @@ A real node was given a million keys by 0.1.0, in 28 tables. This version wrote 
 No key was lost or changed by some 200 power cuts and by failed writes, with nodes that started now with the fix and now without it, or by failed calls on the ingested file.
 Nor was one when four nodes with keys of up to 4,096 bytes went from 0.1.0 to this version, back and forth again, amid kills, moves, splits and backups.
 
-But the check for room counts only the one table, and the compaction also takes those above it and all that they overlap. With 563 MiB free and a margin of 512, a store of 814 MiB went down to 375 for some seconds, and once to 331.
+But the check for room [at first](bug-renewal-passes-the-margin.md) counted only the one table, and the compaction also takes those above it and all that they overlap. With 563 MiB free and a margin of 512, a store of 814 MiB went down to 375 for some seconds, and once to 331.
 Without the fix it stayed at 563. No write was refused, since the reserve is 256 MiB; a larger compaction could reach it. Tables also become more: 92 were 135 before the pass had ended.

@@ -27,13 +27,41 @@ func (db *DB) renewIfOld(f liveFile) error {
 	if _, has := table.UserProperties[longBoundsName]; has || (err == nil && table.NumDataBlocks < 2) || !db.isLive(f) {
 		return nil
 	}
-	if c := db.conditions(); err != nil || c.Full || c.RoomBytes < f.size+int64(table.RawKeySize+table.RawValueSize) {
+	if err != nil {
+		return err
+	}
+	merged, err := db.mergedAfter(f.users[0].start)
+	if c := db.conditions(); err != nil || c.Full || c.RoomBytes < merged+int64(table.RawKeySize+table.RawValueSize) {
 		return err // A later pass may find room.
 	}
 	began := time.Now()
 	err = db.compactAfter(f.users[0].start)
 	db.sleep(renewalRest * time.Since(began))
 	return err
+}
+
+// mergedAfter returns the size of the tables that compactAfter rewrites: in each level those
+// that span first, and those of the next level that they overlap. Tables of level 0 go together.
+func (db *DB) mergedAfter(first string) (bytes int64, _ error) {
+	levels, err := db.pebble.SSTables()
+	start, last := first, first
+	for level, tables := range levels {
+		if len(tables) == 0 {
+			continue
+		}
+		from, to := start, last
+		start, last = first, first
+		for _, t := range tables {
+			smallest, largest := string(t.Smallest.UserKey), string(t.Largest.UserKey)
+			if level == 0 || smallest <= to && from <= largest {
+				bytes += int64(t.Size)
+			}
+			if level == 0 || smallest <= first && first <= largest {
+				start, last = min(start, smallest), max(last, largest)
+			}
+		}
+	}
+	return bytes, err
 }
 
 // compactAfter rewrites the table that begins with first. Pebble compacts no table of the lowest level, and

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -56,4 +57,31 @@ func awaitWholeScrub(t *testing.T, db *engine.DB) {
 	passes := db.Metrics().ScrubPasses
 	db.SetScrubRate(fullSpeed)
 	eventually(t, "a whole pass", func() bool { return db.Metrics().ScrubPasses > passes+1 })
+}
+
+// To write one old table again, Pebble first merges the table above it with all that lie beneath that.
+func TestTheScrubRenewsNoTableWithoutRoomForThoseThatGoWithIt(t *testing.T) {
+	const tables, valueBytes = 12, 100
+	s := newSite(t, inlineBytes, compacted)
+	values := rand.NewChaCha8([32]byte{})
+	for table := range tables {
+		pairs := map[string]string{}
+		for k := range 1000 {
+			value := make([]byte, valueBytes)
+			_, _ = values.Read(value) // It cannot fail.
+			pairs[fmt.Sprintf("k%02d/%d", table, k)] = string(value)
+		}
+		must(t, engine.AddTable(siteDir, s.options(), 2, pairs, false))
+		must(t, engine.CompactWithoutBounds(siteDir, s.options()))
+	}
+	must(t, engine.AddTable(siteDir, s.options(), 2, map[string]string{"a": "", "z": ""}, true))
+	options := s.options()
+	options.Room = func() ranges.Room { return ranges.Room{Free: 1<<30 + tables/2*1000*valueBytes, Margin: 1 << 30} }
+	options.MemoryBytes = 64 << 20
+	db, err := engine.Open(siteDir, options)
+	must(t, err)
+	expect(t, "old tables at first", db.OldTables(), tables)
+	awaitWholeScrub(t, db)
+	expect(t, "old tables", db.OldTables(), tables)
+	must(t, db.Close())
 }
