@@ -8,10 +8,15 @@
 
 **What was tried.** Those six seeds pass now. That proves little, since every change redraws them, and there are likely more.
 
-**A later search.** About 125,000 new seeds of all four kinds had seven failures. Six are mended: [82022825 and 83082606](bug-full-leader-is-called-healthy.md), [83090215](bug-late-answer-passes-for-a-late-write.md), which was a mistake of the check, [82023609](bug-old-heartbeat-ages-writes.md), [83091630](bug-full-leader-awaits-a-lost-successor.md) and [83030127](bug-accused-leader-spares-a-needed-follower.md). One is not:
+**A later search.** About 125,000 new seeds of all four kinds had seven failures. All are mended: [82022825 and 83082606](bug-full-leader-is-called-healthy.md), [83090215](bug-late-answer-passes-for-a-late-write.md), which was a mistake of the check, [82023609](bug-old-heartbeat-ages-writes.md), [83091630](bug-full-leader-awaits-a-lost-successor.md) and [83030127](bug-accused-leader-spares-a-needed-follower.md). The last was:
 - 83111846: a node that was deaf to some messages won an election 2.4 s after the votes were cast, led for the 2 s that it takes to be ignored, and then held a forwarded read for 0.5 s. The read missed its limit by a moment, although the range served again.
 
 At `c240fc64`, 3,000 new disasters passed, and one of 20,000 new seeds failed, again by silence:
 - 71016306: a leader was clogged as a move demoted it. After 3 s a node whose appends were lost won the election, and led for 2 s. A write missed its limit just as the next leader was elected.
 
-**Test.** None. A seed shows it only at its own commit, and no script does.
+**The first of these two is mended,** as far as a script repeats it: its voters [waited for as long as the candidate kept asking](bug-voters-wait-for-a-deaf-candidate.md).
+
+**The second is not.** Two faulty leaders in a row cost at least 2 s each, and a slow election does the rest. No fix was tried. A node cannot know that its appends are lost before it has led,
+and to give a new leader less than 2 s would also depose sound ones whose followers are late.
+
+**Test.** The script `mute_node_succeeds_a_clogged_leader`, which is expected to fail, is modeled on 71016306. The untraced seeds have none: a seed shows its failure only at its own commit.

@@ -57,12 +57,16 @@ func (s *Schedule) MayStillWin(v View) bool {
 // meanwhile, it would take the term from a candidate that only waits for a slower voter.
 type ballot struct {
 	candidate ranges.ReplicaID
+	term      ranges.Term
 	until     clock.Time
 }
 
-// Voted notes that this replica has voted for another, which has just asked, or asked again.
+// Voted notes that this replica has voted for another, which has just asked, or asked again. Asking again earns
+// it no more time: it may be the one that cannot hear, and the others need not wait for it.
 func (s *Schedule) Voted(v View, candidate ranges.ReplicaID) {
-	s.ballot = ballot{candidate, v.Now.Add(patience)}
+	if s.ballot.candidate != candidate || s.ballot.term != v.Term {
+		s.ballot = ballot{candidate, v.Term, v.Now.Add(patience)}
+	}
 }
 
 // Withdrew notes that another replica is not a candidate, if it was one.
