@@ -9,3 +9,5 @@
 **Cost.** A node with a bad or unreadable file says so in its log, and no longer by refusing to start.
 
 **Test.** `TestABadLineOfPasswordsIsSkippedAtTheStartToo`. The tester's cluster now serves after its restart.
+
+An independent tester reran that case, and found the cluster serving after its restart. The test fails with the fix undone.

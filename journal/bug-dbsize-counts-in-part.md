@@ -11,3 +11,5 @@
 **What stays.** If every range answers at once, and yet 1.25 s are not enough, as with thousands of ranges or very large values, the answer [is still the estimate](bug-dbsize-estimates-a-slow-count.md). To refuse it would refuse `DBSIZE` for good on such a cluster.
 
 **Test.** `TestDBSizeGivesNoPartialCountAfterAnElection`. In the tester's case, all answers through seven kills were right.
+
+An independent tester tried 14 kills, pauses of one and two nodes, and 1,000 ranges with a node paused. Every answer was right. Its test fails with the fix undone.

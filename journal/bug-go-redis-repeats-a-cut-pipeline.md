@@ -13,3 +13,5 @@ To take every such command for a pipeline would have been simpler. But single la
 A write that reaches the reader later than that still counts as having been sent apart.
 
 **Test.** `TestAWriteIsSeenBehindARefusalAtTheEndOfARead`. In the tester's case the counter now rises by 1.
+
+An independent tester sent four kinds of pipeline that end at or near the end of a buffer, with and without TLS, while a range was down. In 114 that were answered the `INCR` counted once; before the fix it often counted 4. Its test fails with the fix undone.

@@ -16,3 +16,5 @@ To end such a connection would have go-redis send that pipeline again, with any 
 
 **Test.** `TestTheErrorOfMultiComesWithTheNextReply`, `TestGoRedisGetsNoShiftedReplyAfterATransaction` and `TestOtherTransactionsKeepTheirConnections`. `TestGoRedisGetsNoShiftedReplyAfterALongTransaction` is expected to fail.
 In the tester's cases no `GET` is wrong any more, and none fails.
+
+An independent tester reran the pools of 9.7.3 and 9.17.2, also with TLS, and saw no wrong or failed `GET`. Pipelines written by hand around a transaction repeated no write. An old `Conn` was not tried. The tests fail with their fixes undone.

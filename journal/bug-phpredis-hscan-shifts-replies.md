@@ -11,3 +11,5 @@
 **What stays with the library.** A `multi()` within a `pipeline()` returns an empty list in place of its errors. Nothing of it applies, and no reply shifts.
 
 **Test.** `TestPhpredisGetsNoShiftedReplyAfterAScanOfAnotherType`. In the tester's case no `GET` is wrong any more.
+
+An independent tester reran that case, and had six threads share a pool of redis-py through 12,000 failed scans and transactions. No `INCR` behind them failed or counted twice. Its test fails with the fix undone.

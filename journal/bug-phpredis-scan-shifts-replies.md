@@ -29,3 +29,5 @@ Two errors keep the connection: `NOAUTH` before any login, as in Redis, and the 
 
 **Independent test,** of the first fix only. With a pattern and a count, restarts and pauses gave no wrong value, and with `pconnect` the connection also recovered.
 node-redis, and ioredis with its default options, kept their connections. ioredis in RESP2 without its name is spared, since it sends `scan` in lower case.
+
+An independent tester of the second fix found phpredis put right, also with `pconnect`, except [after `SELECT 1` or `MULTI`](bug-phpredis-shifts-after-select.md). The tests fail without the cork, and without the short forms.

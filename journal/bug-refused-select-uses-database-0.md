@@ -9,3 +9,5 @@
 **Cost.** A client that tries another database, and then counts on being left in database 0 as by Redis, must send `SELECT 0`.
 
 **Test.** `TestCommandsForAnotherDatabaseAreRefused`. With the tester's four clients, database 0 now keeps its value.
+
+An independent tester reran the four clients. ioredis got errors, and the others left database 0 alone. But [a `scan` of phpredis then shifted its replies](bug-phpredis-shifts-after-select.md). The test fails with the fix undone.

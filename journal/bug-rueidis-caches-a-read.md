@@ -9,3 +9,5 @@
 **Cost.** A client that has seen the refusal, and falls back on a plain read on the same connection, has that one read refused. Writes and other commands are served.
 
 **Test.** `TestAReadThatIsToBeCachedIsRefused`, `TestCachingIsNoticedWhenTheNodeHasNoMemoryLeft`, and `TestRueidis` in `tools/clients`. The tester's three kinds of call now get errors for all 20 keys.
+
+An independent tester reran the three kinds of call, and found no stale read, and no error with `DisableCache`. The unit tests fail with the fix undone.

@@ -10,3 +10,5 @@ Its reply waited behind the slow one. `SET b 3` came 0.3 s later, and applied, t
 **Cost.** Such a key is refused until that reply has left. Under steady `MSET`s of 4 to a million keys, refusals ended within 1.1 s of the end of a pause, with and without the fix.
 
 **Test.** `TestARefusalThatHasSpreadLastsUntilItsClientIsTold`. In the tester's case no write passes any more. That tester wrote the fix.
+
+Another independent tester reran that case, and checked over two million pipelined commands under kills, pauses, splits and moves, with and without TLS. That found nothing. The test fails with the fix undone.

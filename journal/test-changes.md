@@ -1245,6 +1245,8 @@ The same commit makes `TestARemovalShowsAForkWithoutASuspect` lose the first que
 ## Other clients' scans are sent as arrays
 `TestOtherClientsKeepTheirConnectionsAfterAFailedScan` sent plain lines. Those are now [never taken for phpredis](bug-phpredis-scan-shifts-replies.md), so it would have passed for that reason alone. It sends the same commands as arrays, wants the same replies, and has one more case.
 
+An independent tester judged that as strict: each old case is kept, and now reaches the rule that it tests.
+
 ## The write in doubt must have reached the silent range
 `TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent` failed now and then under the race detector, with a counter of 3 for 2. Its first write, which ends as unknown, could still be on its way when the range came back, and then rightly applied.
 The test now waits until the silent range holds that write. Its assertions are the same.
