@@ -14,4 +14,4 @@ A write that reaches the reader later than that still counts as having been sent
 
 **Test.** `TestAWriteIsSeenBehindARefusalAtTheEndOfARead`. In the tester's case the counter now rises by 1.
 
-An independent tester sent four kinds of pipeline that end at or near the end of a buffer, with and without TLS, while a range was down. In 114 that were answered the `INCR` counted once; before the fix it often counted 4. Its test fails with the fix undone.
+An independent tester sent four kinds of pipeline that end at or near the end of a buffer, with and without TLS, while a range was down. In 115 that were answered the `INCR` counted once; before the fix it often counted 4. Its test fails with the fix undone.
