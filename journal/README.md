@@ -75,6 +75,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 ### Fixed
 - [The scrub's renewal of old tables went past the disk's margin](bug-renewal-passes-the-margin.md)
 - [Voters waited for a candidate that did not hear their votes](bug-voters-wait-for-a-deaf-candidate.md)
+- [`GETSET`s of one byte got past the limit on sessions' memory](bug-one-byte-opens-a-session.md)
 - [A removed witness took an answer that showed nothing, and deleted its forked log](bug-removal-takes-an-empty-answer.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bug-damaged-node-is-called-empty.md)
 - [After a `scan` in another database, phpredis returned the values of other keys](bug-phpredis-shifts-after-select.md)

@@ -5,7 +5,7 @@ So can a read behind a write of its key, and with it the writes behind that read
 
 **Cause.** It is how [abandoned sessions](bug-abandoned-sessions-exhaust-memory.md) are kept from exhausting a node, which was worse. Such a write of 25 bytes can leave its session 256 to keep for 5 s.
 
-**Fix, in part.** A write that destroys its value is no longer refused. The leader leaves it room for one byte, so a short value goes the way of a long one: the write comes back with `TooLong` and the value,
+**Fix, in part.** A write that destroys its value is no longer refused. The leader leaves it no room, so a short value goes the way of a long one: the write comes back with `TooLong` and the value,
 and is made again on condition that the key still holds that. Its session keeps none of it. On nodes that were built to be always over the limit, 16 clients with keys of their own made 12,588 `GETSET`s in 4 s and none was refused; before, all were.
 With nodes paused in turn, no value of 3,123 was lost or returned twice. The simulator never reaches the limit, so 400 seeds were run with that way forced, and passed.
 

@@ -25,6 +25,9 @@ type Options struct {
 	Seen Digest
 }
 
+// NoRoom is the Options.Room for which any value is too long, unless it is empty. Zero would mean no limit.
+const NoRoom = 1
+
 // A Digest stands for a value.
 type Digest [16]byte
 
@@ -78,6 +81,11 @@ func (o Options) Has(flag Flags) bool { return o.Flags&flag != 0 }
 
 // KeepsLong reports whether the write's session may have to keep more than MaxKeptValueBytes for it.
 func (o Options) KeepsLong() bool { return o.Room > MaxKeptValueBytes }
+
+// LacksRoomFor reports whether the write may destroy value only if its client has Seen it.
+func (o Options) LacksRoomFor(value []byte) bool {
+	return o.Room != 0 && len(value) > int(o.Room) || o.Room == NoRoom && len(value) > 0
+}
 
 // NeedsExpiry reports whether q is one that only a cluster of version 0.2.0 or later may take.
 // A Scan with options is a node's own, and reaches neither the log nor the network.

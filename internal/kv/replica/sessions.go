@@ -33,9 +33,6 @@ const (
 
 	// maxLongKeptBytes is the size of a range's sessions at which they take no more long values. A snapshot holds them all in memory.
 	maxLongKeptBytes = 64 << 20
-
-	// leastRoom is the wire.Options.Room with which a session keeps least. Zero would mean no limit.
-	leastRoom = 1
 )
 
 func (r *Replica) retention() time.Duration {
@@ -58,7 +55,7 @@ func (r *Replica) swellsSessions(req *wire.Request) bool {
 	if limit == 0 || r.env.SessionBytes.Load() <= limit {
 		return false
 	}
-	keepsValue := req.Op == wire.OrderedGet || req.Options.Has(wire.ReturnOld) && req.Options.Room != leastRoom
+	keepsValue := req.Op == wire.OrderedGet || req.Options.Has(wire.ReturnOld) && req.Options.Room != wire.NoRoom
 	return req.Unanswered > 0 || keepsValue && !r.state.KeepsResults(req.ID.Session)
 }
 
@@ -69,7 +66,7 @@ func (r *Replica) keepingLess(req *wire.Request) *wire.Request {
 		return req
 	}
 	less := *req
-	less.Options.Room = leastRoom
+	less.Options.Room = wire.NoRoom
 	return &less
 }
 

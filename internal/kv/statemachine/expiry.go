@@ -186,7 +186,7 @@ func (s *State) deadlineAfter(w *Write, old time.Duration) (next time.Duration, 
 // the result, and what the engine is to hold if that is OK.
 func (s *State) writeExpiring(w *Write, stored Value) (Value, Result) {
 	old, deadline := s.open(stored)
-	tooLong := w.Options.Room != 0 && len(old.Bytes) > int(w.Options.Room)
+	tooLong := w.Options.LacksRoomFor(old.Bytes)
 	if tooLong && (w.Options.Seen == wire.Digest{} || w.Options.Seen != wire.DigestOf(old.Bytes)) {
 		return stored, Result{Code: wire.TooLong, Value: old.Bytes}
 	}

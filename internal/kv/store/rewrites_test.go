@@ -91,6 +91,25 @@ func TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory(t *t
 	}
 }
 
+// A session that had kept even one byte would be let keep any value from then on.
+func TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory(t *testing.T) {
+	const writes = 100
+	l := newLone(t)
+	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 3 << 10})
+	var grown []int64
+	for _, options := range []wire.Options{{}, {Flags: wire.ReturnOld, Room: wire.MaxKeptValueBytes}} {
+		before := w.node.SessionBytes.Load()
+		for range writes {
+			w.write(wire.Request{Op: wire.Put, Value: []byte("v"), Options: options})
+		}
+		l.run(w.Store, 100*time.Millisecond)
+		grown = append(grown, w.node.SessionBytes.Load()-before)
+	}
+	if grown[1] != grown[0] {
+		t.Errorf("plain writes left %d bytes, and those that return one byte left %d", grown[0], grown[1])
+	}
+}
+
 func TestSessionsKeepLongValuesOnlyWithinTheirLimit(t *testing.T) {
 	const limit = 12 << 20
 	l := newLone(t)
