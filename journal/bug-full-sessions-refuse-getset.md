@@ -15,3 +15,6 @@ With nodes paused in turn, no value of 3,123 was lost or returned twice. The sim
 have them already. A retry would then have to read its answer from there. That has not been tried.
 
 **Test.** `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory`, which is expected to fail, and `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory`.
+
+**Independent test.** A flood of new sessions held three real nodes around the limit, while they were killed, stopped and paused, and the range was split. 16 connections sent 306,000 `GETSET`s, `GETDEL`s and `SET`s with `GET`, alone and in pipelines, of values up to 600 bytes.
+No value was returned twice, or lost but by a write that ended as unknown, and only writes of busy keys were refused. The test fails without the fix. But the room of one byte that it first left [let sessions pass their limit](bug-one-byte-opens-a-session.md), which is mended.

@@ -12,3 +12,6 @@ With three nodes that crashed four times and were then replaced within seconds, 
 **Cost.** Two bytes in the `Welcome`, which a client of 0.1.0 is not sent. The wait still grows at a node that is full or runs 0.1.0.
 
 **Test.** `TestAnIdleRouterFollowsTheClusterAfterCrashes`.
+
+**Independent test.** An idle client followed three nodes through four crashes and their replacement, also if they had begun on 0.1.0. With nodes from before the fix it was lost. The commands of 0.1.0 and of this version worked against every node at each step of an upgrade, and of a step back.
+With 998 idle clients at nodes that take 256 each, a node evicted about 2,070 in 76 s, with the fix or without. No fault was found. TLS was not tried.

@@ -9,3 +9,6 @@
 **Cost.** A survivor holds its job in memory, several times over. By arithmetic the limit is now reached at about 30,000 dead ranges whose bounds all have 4 KiB, which was not tried.
 
 **Test.** `TestASurvivorIsHandedAJobLargerThanOtherCalls`. The tester's cluster is now recovered at the first try.
+
+**Independent test.** The first case is recovered, and the test fails without the fix. With 7,000 ranges whose bounds had 4,096 bytes, on a busy machine, a run was interrupted after 130 s, and a second ended after 65 s with all 700 keys.
+The survivor had `--memory 1GiB`, and reached 1.13 GiB, from 0.41 before the recovery.

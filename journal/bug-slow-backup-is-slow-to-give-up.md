@@ -12,3 +12,6 @@ In the tester's case, with 60 ranges, the backup gave up after 66 s. Without the
 **Cost.** One more call every 2 s while a range is down. The job finds out when the task next has its turn. It watches at most 1,024 ranges, and for others has only the failures to go by, as before.
 
 **Test.** `TestASlowJobGivesUpOnARangeWithoutALeader`.
+
+**Independent test.** A slow backup gave up after 65 to 69 s when two of five nodes were killed or paused, and when three of seven were killed. A slow restore did after 65 s. The system range was down too in most of these runs.
+A backup and a restore both outlasted two outages of 48 s that were 8 s apart. No fault was found. The test fails if the list is ignored, but the package's short tests all pass if the job never fetches it.

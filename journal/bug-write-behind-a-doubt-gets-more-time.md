@@ -16,3 +16,6 @@ Now a head that starts afresh renews it only if a client sent that head. `TestTh
 
 **Independent test.** The test fails if that read renews the time, but passes without the refusal of a write that has under a tenth left.
 On five real nodes, 48 connections appended for 100 s while majorities were paused, and let run for 2 to 100 ms at a time. Of 56,000 replies 488 were `UNKNOWN`. No lone command took over 2.7 s, and no write was lost, repeated or out of order.
+
+**Independent test** of the lost value. Its test fails without that change. On five real nodes, 40 connections appended to values of over 256 bytes for 70 s while majorities were paused. Of 131,000 replies 184 were `UNKNOWN`, none took over 2.52 s,
+and no write was lost, repeated or out of order. Nothing shows whether a read did lose its value in that run.

@@ -1251,13 +1251,19 @@ An independent tester judged that as strict: each old case is kept, and now reac
 `TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent` failed now and then under the race detector, with a counter of 3 for 2. Its first write, which ends as unknown, could still be on its way when the range came back, and then rightly applied.
 The test now waits until the silent range holds that write. Its assertions are the same.
 
+**Verdict** of an independent tester, who did not write it: it is as strict. It only waits for the state that the test always meant, and passed 15 runs under the race detector. `TestTheReadThatEndsADoubtGivesAWriteNoMoreTime` moved into a function, with the same checks.
+
 ## An idle router is evicted by full nodes
 `TestAnIdleRouterThatKeepsLosingItsConnectionComesBackMoreSlowly` and `TestAnIdleRouterFollowsTheClusterAfterCrashes` closed connections in the same way, and wanted opposite things, so no system could pass both.
 Only a full node evicts, so the first now [fills its nodes](bug-idle-client-misses-new-nodes.md). Its limits and its assertion are the same.
 
+**Verdict** of an independent tester, who did not write it: it is as strict for the bug that it guards, which needs a full node. It fails if the router always takes a node to have room, and if a node that is just full says that it has. The other test only lost its mark, and fails without the fix.
+
 ## A slow job learns from the status that a range is down
 `TestASlowJobGivesUpOnARangeWithoutALeader` gave the job only refusals, 20 s apart. A redirect to a new leader has the same words, and `TestATaskThatWaitsForItsTurnIsNotFailingMeanwhile` forbids giving up on those.
 It now also gives the job [the cluster's list of ranges that are down](bug-slow-backup-is-slow-to-give-up.md). The gaps and the limit of two minutes are the same. It also forbids giving up early, on a range that came back, or on one that is not needed.
+
+**Verdict** of an independent tester, who did not write it: the old form asked what no job could tell from its input, and the new one has the same limit and three more checks. It fails if the list is ignored. One reservation: it hands the list over itself, so it does not show that a job fetches it, or that a restore uses it. Real nodes showed both.
 
 ## A scan of phpredis within `MULTI` ends its connection at `DISCARD`
 One case of `TestOtherClientsKeepTheirConnectionsAfterAFailedScan` wanted the connection kept after `MULTI`, `SCAN 0` and `DISCARD`, sent one at a time. phpredis sends just that, and [then returned other keys' values](bug-phpredis-shifts-after-select.md).
