@@ -14,7 +14,7 @@
 //
 // Lookups of routes and retries of writes in doubt need credit too, or a node that is late would
 // bring more work on itself. Pings need none, and [Gate.TimeoutFactor] bounds those. Nor do retries at a
-// range that is silent while its node is prompt.
+// range that is silent while its node is prompt, nor the one call at a time that [Gate.Scout] lets go.
 //
 // The Pool is on the node, and each Gate is at the caller's end of a connection. Package transport
 // drives both. The choice to send a call or queue it is made in package router, by sendWithCredit.

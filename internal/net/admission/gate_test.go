@@ -226,3 +226,31 @@ func TestAPartyThatFillsTheQueueGetsHalfOfTheCredit(t *testing.T) {
 		t.Errorf("the calls served are %v", served)
 	}
 }
+
+func TestScoutsGoOneAtATime(t *testing.T) {
+	g := NewGate[string]()
+	g.Advance(at(0))
+	ticket := g.Sent(WriteCost)
+	g.Sent(AssumedShare)
+	want := func(when string, now, lastServed time.Duration, want bool) {
+		t.Helper()
+		if got := g.Scout(at(now), at(lastServed)); got != want {
+			t.Fatalf("%s: a scout may go: %v", when, got)
+		}
+	}
+	want("without a queue", Late, 0, false)
+	g.Wait("a", WriteCost, at(0))
+	want("early", Late-1, 0, false)
+	want("once the queue has stood", Late, 0, true)
+	want("while one is out", 2*Late-1, Late-1, false)
+	want("once that is served", Late+1, Late, true)
+	want("once that is late", 2*Late+1, Late, true)
+	g.SetGrant(Grant{Share: AssumedShare, Congested: true})
+	want("at a congested node", 4*Late, 0, false)
+	g.SetGrant(Grant{Share: AssumedShare - 1})
+	want("at a crowded node", 4*Late, 0, false)
+	g.SetGrant(Grant{Share: AssumedShare})
+	g.Advance(at(4 * Late))
+	g.Answered(ticket, true)
+	want("while the queue moves", 5*Late-1, 0, false)
+}

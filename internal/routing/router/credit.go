@@ -15,7 +15,7 @@ type creditWait struct {
 	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
 	probing  bool            // The range's backoff has just let the call go.
-	exempt   bool            // The latest attempt is a retry at a silent range, and takes no credit.
+	exempt   bool            // The latest attempt is a scout or a retry at a silent range, and takes no credit.
 }
 
 // cost estimates the work that the call's request makes. The call must have a home.
@@ -35,8 +35,10 @@ func (c *call) cost() admission.Cost {
 //
 // Calls for a range that is silent while its node serves others promptly would soon hold all the credit
 // that the node's other ranges need. So its retries take none, and its new calls wait in the range's queue,
-// from which the backoff lets one go at a time. No new call is sent without credit, since the ranges
-// of a node that is merely busy can seem silent too. Unlocks.
+// from which the backoff lets one go at a time. So do those that had been waiting for credit. No new call of its
+// is sent without credit, since the ranges of a node that is merely busy can seem silent too.
+//
+// If the range has taken all the credit first, only a scout can show that the node serves others. Unlocks.
 func (c *call) sendWithCredit(t target) {
 	admitted, probing := c.credit.admitted == t.conn, c.credit.probing
 	c.credit.admitted, c.credit.probing = nil, false
@@ -47,7 +49,7 @@ func (c *call) sendWithCredit(t target) {
 	silent, isNew := c.home.silentOn(t.conn, now), c.first.call == nil
 	c.credit.exempt = silent && !isNew
 	switch {
-	case silent && isNew && !probing && !admitted:
+	case silent && isNew && !probing:
 		c.retry(errSilentRange, false)
 		return
 	case c.lastErr == errSilentRange && t.conn.FindsStale(c.began, now):
@@ -55,11 +57,16 @@ func (c *call) sendWithCredit(t target) {
 		c.fail(ErrOverloaded)
 		return
 	}
-	if admitted || c.credit.exempt || t.conn.HasCredit() {
+	hasCredit := admitted || t.conn.HasCredit()
+	if !hasCredit && c.home.owedSince.Load() == 0 {
+		c.credit.exempt = t.conn.Scout(now)
+	}
+	if hasCredit || c.credit.exempt {
 		c.home.awaitAnswer(now)
 		c.send(t)
 		return
 	}
+	c.credit.probing = probing // It is still the range's probe when it is admitted.
 	c.awaitCredit(t, now)
 }
 

@@ -13,9 +13,6 @@ import (
 
 // The calls come before the range can be known to be silent.
 func TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers(t *testing.T) {
-	if knownbug.Expect(t, "silent-range-takes-the-credit", "had to wait for credit") {
-		return
-	}
 	c, r := start(t, 3, "m")
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		return string(call.Request.Key) == "a"
@@ -26,5 +23,27 @@ func TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers(t *testing.T) {
 	time.Sleep(2 * admission.Late)
 	if healthy, _ := begin(r, increment("z"), 0); waitsForCredit(healthy) {
 		t.Error("a call to the healthy range had to wait for credit")
+	}
+}
+
+// The healthy range's only call is in the queue before any scout may go.
+func TestACallThatWaitsAsARangeFallsSilentIsServed(t *testing.T) {
+	if knownbug.Expect(t, "silent-range-takes-the-credit", "the healthy range's call failed") {
+		return
+	}
+	c, r := start(t, 3, "m")
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		return string(call.Request.Key) == "a"
+	})
+	burst := func() {
+		for range 7_000 {
+			begin(r, increment("a"), 0)
+		}
+	}
+	burst()
+	_, healthy := begin(r, increment("z"), 0)
+	burst()
+	if err := <-healthy; err != nil {
+		t.Errorf("the healthy range's call failed: %v", err)
 	}
 }
