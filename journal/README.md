@@ -28,7 +28,7 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
-- [`DBSIZE` of a small database is only an estimate if it is slow to count](bug-dbsize-estimates-a-slow-count.md)
+- [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)
@@ -76,6 +76,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The scrub's renewal of old tables went past the disk's margin](bug-renewal-passes-the-margin.md)
 - [Voters waited for a candidate that did not hear their votes](bug-voters-wait-for-a-deaf-candidate.md)
 - [`GETSET`s of one byte got past the limit on sessions' memory](bug-one-byte-opens-a-session.md)
+- [`DBSIZE` of a small database was only an estimate if it was slow to count](bug-dbsize-estimates-a-slow-count.md)
 - [A removed witness took an answer that showed nothing, and deleted its forked log](bug-removal-takes-an-empty-answer.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bug-damaged-node-is-called-empty.md)
 - [After a `scan` in another database, phpredis returned the values of other keys](bug-phpredis-shifts-after-select.md)

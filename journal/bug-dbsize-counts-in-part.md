@@ -8,7 +8,7 @@
 
 **Cost.** Such a `DBSIZE` can take a second longer, or be refused.
 
-**What stays.** If every range answers at once, and yet 1.25 s are not enough, as with thousands of ranges or very large values, the answer [is still the estimate](bug-dbsize-estimates-a-slow-count.md). To refuse it would refuse `DBSIZE` for good on such a cluster.
+**Since then,** [every count goes on that long](bug-dbsize-estimates-a-slow-count.md), whatever made it slow.
 
 **Test.** `TestDBSizeGivesNoPartialCountAfterAnElection`. In the tester's case, all answers through seven kills were right.
 

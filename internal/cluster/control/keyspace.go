@@ -38,6 +38,9 @@ const (
 
 	// Ranges that have not been measured since a split may hold one part in this many of the bytes.
 	unmeasuredShare = 16
+
+	// stretchRanges is how many ranges a count reads one after another.
+	stretchRanges = 16
 )
 
 // keyspace is the Agent's state for this file.
@@ -98,6 +101,15 @@ func (a *Agent) askForCursor(ctx context.Context, node ranges.NodeID, c cursors.
 	}
 	defer a.keyspace.cursorCalls.Release(1)
 	return rpc.Call(ctx, a.rpc, a.peer(node), callCursor, c, findCursorTimeout)
+}
+
+// StretchEnd returns the first key of the range that lies stretchRanges after from, or nil if there is none.
+func (a *Agent) StretchEnd(from []byte) []byte {
+	routes := a.rangeMap.From(from, stretchRanges+1)
+	if len(routes) <= stretchRanges {
+		return nil
+	}
+	return []byte(routes[stretchRanges].Desc.Span.Start)
 }
 
 // A keyCount is the estimated keys of some ranges.

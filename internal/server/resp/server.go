@@ -45,6 +45,9 @@ type Cluster interface {
 	ClusterVersion() version.Version
 	// EstimateKeys returns about how many keys there are. It may miss a few in each range.
 	EstimateKeys(ctx context.Context) (int64, error)
+	// StretchEnd returns the first key of a range that lies a few ranges after from, or nil if
+	// there is none. It is always greater than from, however stale. It does not block.
+	StretchEnd(from []byte) []byte
 }
 
 // Access is what a connection may do.
@@ -95,6 +98,8 @@ type server struct {
 
 	// matching holds a token for each costly page of keys that is being matched. Those may have a quarter of the cores.
 	matching chan struct{}
+	// counting holds a token for each stretch of ranges that a DBSIZE reads beside its own.
+	counting chan struct{}
 	promises quota.Promises
 }
 
@@ -116,9 +121,10 @@ func newServer(cfg Config) *server {
 	if cfg.Connections == nil {
 		cfg.Connections = new(atomic.Int64)
 	}
-	return &server{Config: cfg, matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), limits: limits{
-		budget: 2500 * time.Millisecond, stall: 30 * time.Second, look: quietTime, idle: time.Hour,
-	}}
+	return &server{
+		Config: cfg, matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), counting: make(chan struct{}, countingTurns),
+		limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, look: quietTime, idle: time.Hour},
+	}
 }
 
 func (s *server) serve(ctx context.Context, l net.Listener) error {

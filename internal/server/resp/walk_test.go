@@ -1,11 +1,13 @@
 package resp
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,9 +125,6 @@ func TestDBSizeGivesNoPartialCountAfterAnElection(t *testing.T) {
 }
 
 func TestDBSizeCountsASmallDatabaseInVeryManyRanges(t *testing.T) {
-	if knownbug.Expect(t, "dbsize-estimates-a-slow-count", "DBSIZE of 100 keys is") {
-		return
-	}
 	c := open(t, func(d *frontend) {
 		d.budget, d.fake.data = time.Second, map[string][]byte{}
 		for i := range 100 {
@@ -137,6 +136,82 @@ func TestDBSizeCountsASmallDatabaseInVeryManyRanges(t *testing.T) {
 	if got := c.reply(); got != "100" {
 		t.Errorf("DBSIZE of 100 keys is %s", got)
 	}
+}
+
+func TestDBSizeGivesNoEstimateForACountThatIsTooSlow(t *testing.T) {
+	open(t, func(d *frontend) {
+		d.budget, d.fake.estimate = 100*time.Millisecond, 7
+		d.fake.data = map[string][]byte{"a": nil, "b": nil, "c": nil}
+		d.fake.before = func(_ wire.Request, timeout time.Duration) error { time.Sleep(timeout); return nil }
+	}).dial().script("DBSIZE => -TRYAGAIN")
+	open(t, func(d *frontend) { // Here no page is slow.
+		d.budget, d.fake.data = 200*time.Millisecond, numberedKeys(1000)
+		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget / 20); return nil }
+	}).dial().script("DBSIZE => -TRYAGAIN")
+}
+
+func TestDBSizeCountsAFewVeryLargeValues(t *testing.T) {
+	if knownbug.Expect(t, "dbsize-refuses-a-slow-count", "DBSIZE of 100 keys is -TRYAGAIN") {
+		return
+	}
+	var link sync.Mutex
+	c := open(t, func(d *frontend) {
+		d.budget, d.fake.data = 200*time.Millisecond, numberedKeys(100)
+		d.fake.before = func(wire.Request, time.Duration) error { // Each page takes the whole link for a while.
+			link.Lock()
+			defer link.Unlock()
+			time.Sleep(d.budget / 20)
+			return nil
+		}
+	}).dial()
+	c.send("DBSIZE")
+	if got := c.reply(); got != "100" {
+		t.Errorf("DBSIZE of 100 keys is %s", got)
+	}
+}
+
+func TestDBSizeFailsIfOneStretchDoes(t *testing.T) {
+	open(t, func(d *frontend) {
+		d.fake.data = numberedKeys(100)
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Key) <= "50" && "50" < string(req.End) {
+				return errors.New("no leader")
+			}
+			return nil
+		}
+	}).dial().script("DBSIZE => -TRYAGAIN")
+}
+
+func TestCountsShareTheirTurns(t *testing.T) {
+	const counts = 8
+	var reading atomic.Int32
+	d := open(t, func(d *frontend) {
+		d.budget, d.fake.data = time.Minute, numberedKeys(100)
+		d.fake.before = func(wire.Request, time.Duration) error {
+			defer reading.Add(-1)
+			if n := reading.Add(1); n > counts+countingTurns {
+				t.Errorf("%d counts read %d pages at once", counts, n)
+			}
+			time.Sleep(5 * time.Millisecond)
+			return nil
+		}
+	})
+	c := d.dial()
+	c.send(slices.Repeat([]string{"DBSIZE"}, counts)...)
+	for range counts {
+		c.expect("100")
+	}
+	if held := len(d.counting); held > 0 {
+		t.Errorf("%d turns were not given back", held)
+	}
+}
+
+func numberedKeys(n int) map[string][]byte {
+	data := map[string][]byte{}
+	for i := range n {
+		data[strconv.Itoa(i)] = nil
+	}
+	return data
 }
 
 func wantALargeDatabaseEstimated(t *testing.T, c *client) {
