@@ -28,6 +28,7 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
+- [Writers of large values starved a client with small ones](bug-large-writers-starve-a-light-client.md)
 - [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
@@ -217,7 +218,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Keys that `recover` left unavailable were shown nowhere](bug-keys-without-a-range-are-not-shown.md)
 - [A report that was too large for its link was sent again for ever](bug-large-report-is-sent-for-ever.md)
 - [A hundred writers of large values get nothing served, and exhaust a small node](bug-large-values-collapse.md)
-- [Writers of large values starved a client with small ones](bug-large-writers-starve-a-light-client.md)
 - [One bad byte after a power cut loses a confirmed write](bug-last-batch-rots.md)
 - [Late answers for other ranges kept a leader whose appends were lost](bug-late-answers-excuse-lost-appends.md)
 - [A leader that restarted without its data held its followers](bug-late-append-outlives-its-boot.md)

@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -127,5 +129,64 @@ func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
 	callers.Wait()
 	if n := inDoubt.Load(); n > 0 {
 		t.Errorf("%d writes were neither served nor refused", n)
+	}
+}
+
+// Beside 800 writers of large values, a light client keeps one small write open in each range. None may be silent for 5 s.
+// Whether one is depends on the machine's speed, so .ci/run leaves this out. Select it by name, on four cores.
+func TestLargeWritersLeaveEveryRangeToALightClient(t *testing.T) {
+	if flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("runs if -run selects it")
+	}
+	if knownbug.Expect(t, "large-writers-starve-a-light-client", "took no small write for") {
+		return
+	}
+	const buckets, length = 24, 9 * time.Second
+	c := cluster{localtest.Start(t, localcluster.Options{Flags: []string{"--memory", "512MiB"}}), t}
+	c.run("set", "split-by-load", "false")
+	split := []string{"split"}
+	for b := 1; b < buckets; b++ {
+		split = append(split, fmt.Sprintf("%02d/", b))
+	}
+	c.run(split...)
+	c.wait("--even")
+	dbs := make([]*client.Client, 1+800)
+	for i := range dbs {
+		db, err := client.Dial(testContext(t), c.Addrs())
+		check(t, err)
+		defer db.Close()
+		check(t, db.Warm(testContext(t)))
+		dbs[i] = db
+	}
+	value := make([]byte, wire.MaxValueBytes)
+	rand.Read(value)
+
+	ctx, cancel := context.WithTimeout(t.Context(), length)
+	defer cancel()
+	var callers sync.WaitGroup
+	for i := range 6400 {
+		callers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				_ = dbs[1+i/8].Put(ctx, fmt.Appendf(nil, "%02d/%d", i/8%buckets, i%4), value) // An overload may refuse it.
+			}
+		})
+	}
+	gaps := make([]time.Duration, buckets)
+	for b := range gaps {
+		callers.Go(func() {
+			for last := time.Now(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				err := dbs[0].Put(ctx, fmt.Appendf(nil, "%02d/light", b), []byte("v"))
+				gaps[b] = max(gaps[b], time.Since(last))
+				if err == nil {
+					last = time.Now()
+				}
+			}
+		})
+	}
+	callers.Wait()
+	if gap := slices.Max(gaps); gap > 5*time.Second {
+		t.Errorf("a range took no small write for %v", gap)
+	} else {
+		t.Logf("the longest gap was %v", gap)
 	}
 }
