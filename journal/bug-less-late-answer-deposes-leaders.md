@@ -13,3 +13,5 @@
 A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.
 
 Another paused both followers of a real leader for 0 to 10 s, and then dropped that node's large packets. In six rounds a large write succeeded within 2.6 s. No overload was tried.
+
+The script passes at few other rates of writes, because of [another bug](bug-full-queues-depose-leaders.md).
