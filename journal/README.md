@@ -80,6 +80,9 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Voters waited for a candidate that did not hear their votes](bug-voters-wait-for-a-deaf-candidate.md)
 - [`GETSET`s of one byte got past the limit on sessions' memory](bug-one-byte-opens-a-session.md)
 - [`DBSIZE` of a small database was only an estimate if it was slow to count](bug-dbsize-estimates-a-slow-count.md)
+- [A store that was set aside did not count as damage, if its identity could not be read](bug-unidentified-store-is-no-damage.md)
+- [`status` hid the warning of lost writes, if its node had been drained](bug-drained-witness-is-not-heard.md)
+- [During an upgrade a snapshot took a forked log, although a member could prove the fork](bug-snapshot-asks-only-its-sender.md)
 - [A removed witness took an answer that showed nothing, and deleted its forked log](bug-removal-takes-an-empty-answer.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bug-damaged-node-is-called-empty.md)
 - [After a `scan` in another database, phpredis returned the values of other keys](bug-phpredis-shifts-after-select.md)

@@ -10,3 +10,6 @@
 **Cost.** The drain of such a node does not end while any range is down. A planner that runs 0.1.0 keeps the old rule.
 
 **Test.** `TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown`. In the tester's script the drain now waits, and `recover` gives the new value.
+
+Another independent tester restarted the planner 14 times during such a drain, and woke a paused leader with the old descriptor while a dead node was drained. The drains waited, and the first ended after `recover`. The test fails without the fix.
+A store whose identity could not be read [was not counted](bug-unidentified-store-is-no-damage.md).

@@ -9,7 +9,7 @@ It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md), a
 **Fix.** Every replica holds its log against how the others' terms began (`checkOneHistory` in `replica/fork.go`). It sets its store aside only on proof: a term begins in two ways, or the others have another term where it has a committed entry.
 If they remember too little to tell, it is replaced as before, so no [sound store](bug-sound-store-behind-an-old-leader.md) is put at risk.
 
-- A snapshot carries that record. Until an upgrade is finished it does not, and the receiver asks the sender while the data arrives.
+- A snapshot carries that record. Until an upgrade is finished it does not, and the receiver [asks the members first](bug-snapshot-asks-only-its-sender.md).
 - A replica that is told of its removal stops at once, asks the members, and keeps its files until [one that can tell](bug-removal-takes-an-empty-answer.md) answers, or for 1.5 s. It asks again meanwhile.
 - A leftover that applies its tail now keeps the record up too, since a gap in it could pass for proof.
 

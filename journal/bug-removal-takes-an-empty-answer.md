@@ -11,3 +11,5 @@ It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md), a
 **Cost.** If no member remembers so much, as after restarts during an upgrade, a removed replica's files stay for the whole 1.5 s.
 
 **Test.** `TestARemovalWaitsForAMemberThatRemembers`. The tester's script now finds the fork in each of ten runs.
+
+Another independent tester read the change and found no fault in it. The test fails without the fix. A snapshot [had the same gap](bug-snapshot-asks-only-its-sender.md).

@@ -1242,6 +1242,8 @@ And if a range's probes have moved on to another range by a split, the last that
 ## How long a removal waits
 03a09f3 made that wait 1.5 s where it was 1 s, and let `TestARemovalDoesNotWaitLongForAnAnswer` run 2 s where it ran 1.25 s. That left twice the slack. An independent tester has made it the wait and one tick again, and it passes.
 The same commit makes `TestARemovalShowsAForkWithoutASuspect` lose the first question, which is stricter.
+A second tester judged the change to 1.75 s stricter than the 2 s before it, and as strict as the first form. The clock is simulated, and it passed 30 runs. With a wait of 1.8 s the test fails, and with 1.75 s it passes, which is the one tick.
+
 ## Other clients' scans are sent as arrays
 `TestOtherClientsKeepTheirConnectionsAfterAFailedScan` sent plain lines. Those are now [never taken for phpredis](bug-phpredis-scan-shifts-replies.md), so it would have passed for that reason alone. It sends the same commands as arrays, wants the same replies, and has one more case.
 

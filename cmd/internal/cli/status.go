@@ -89,7 +89,7 @@ func printStatus(w io.Writer, s api.Status) {
 	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves, s.Planner != 0))
 	printDamage(w, s, time.Time{})
 	for _, n := range s.Nodes {
-		if n.Damage.Warning != "" && n.State != api.Removed {
+		if n.Damage.Warning != "" {
 			fmt.Fprintf(w, "Warning  %v: %s\n", n.ID, n.Damage.Warning)
 		}
 	}

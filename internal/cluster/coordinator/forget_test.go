@@ -54,6 +54,19 @@ func TestARemovedNodeIsForgottenOnceItHasLongBeenDead(t *testing.T) {
 	r.expectState(4, unlisted)
 }
 
+func TestARemovedNodeWarnsForAsLongAsItRuns(t *testing.T) {
+	r := withRemovedNode(t)
+	r.reports[4].Vitals = &report.Vitals{Damage: api.Damage{Warning: "lost"}}
+	for _, want := range []string{"lost", ""} {
+		r.pass(5 * time.Second)
+		r.expectState(4, api.Removed)
+		if got := r.status().Nodes[3].Damage.Warning; got != want {
+			t.Errorf("the warning is %q, want %q", got, want)
+		}
+		delete(r.reports, 4)
+	}
+}
+
 func TestADeadNodeThatWasNotRemovedIsNotForgotten(t *testing.T) {
 	r := withRemovedNode(t)
 	delete(r.reports, 3)

@@ -14,6 +14,9 @@ import (
 	"github.com/drover-kv/drover/internal/disk/throttleddelete"
 )
 
+// ErrNoLabel is wrapped, with ErrDamaged, if a store that was set aside has no copy of its identity.
+var ErrNoLabel = errors.New("is missing")
+
 // A SetAsideStore is the files of a store that this directory held before.
 type SetAsideStore struct {
 	Path string
@@ -80,7 +83,7 @@ func (d *Dir) SetAsideStores() (stores []SetAsideStore, err error) {
 			s := SetAsideStore{Path: filepath.Join(d.path, entry.Name())}
 			s.Identity, s.Err = Read(s.Path)
 			if errors.Is(s.Err, fs.ErrNotExist) {
-				s.Err = fmt.Errorf("%w: %s is missing", ErrDamaged, filepath.Join(s.Path, identityFile))
+				s.Err = fmt.Errorf("%w: %s %w", ErrDamaged, filepath.Join(s.Path, identityFile), ErrNoLabel)
 			}
 			if info, err := entry.Info(); err == nil {
 				s.Time = info.ModTime()

@@ -26,7 +26,8 @@ var ErrForked = errors.New("another disk has forgotten writes, and the cluster h
 // cutMemory is how long after a leader has cut the log that may prove to have been a fork.
 const cutMemory = time.Minute
 
-// A removed replica that is not guarded keeps its log for openingsWait, unless a member that can tell has answered.
+// A replica that is removed and not guarded, or that awaits a snapshot, keeps its log for openingsWait,
+// unless a member that can tell has answered.
 const (
 	openingsWait     = 1500 * time.Millisecond
 	askOpeningsEvery = 200 * time.Millisecond
@@ -90,12 +91,18 @@ func (r *Replica) checkAgrees(m *raftpb.Message) {
 
 const cannotTell = "is to be replaced, and cannot tell whether the others have its entries"
 
-// ExpectSnapshot takes an offer that has been admitted. Until an upgrade is finished
-// a snapshot does not say how its terms began, so its sender is asked.
-func (r *Replica) ExpectSnapshot(o wire.Offer) {
-	if !r.allAnswer() && r.sameLog(o.Desc) {
-		r.askOpenings(ofAnyMember, o.From)
+// AwaitsSnapshot takes an offer that could be admitted, and reports whether that must wait. Until an upgrade is finished a
+// snapshot does not say how its terms began, so the members are asked, with each offer. A voter is offered
+// a repair, which can wait for the answer, or a rescue, which cannot.
+func (r *Replica) AwaitsSnapshot(o wire.Offer) bool {
+	if r.allAnswer() || !r.sameLog(o.Desc) {
+		return false
 	}
+	r.askOpenings(ofAnyMember, slices.DeleteFunc(slices.Clone(o.Desc.Replicas), func(m ranges.Replica) bool { return m.ID == r.id })...)
+	if r.replaceAt == 0 {
+		r.replaceAt = r.env.Now().Add(openingsWait)
+	}
+	return o.Priority == ranges.Repair && r.env.Now() < r.replaceAt
 }
 
 // CheckReplaceable must come before a snapshot replaces the replica.
@@ -175,6 +182,9 @@ func (r *Replica) heardOpenings(s wire.Sum) {
 	}
 	r.checkOneHistory(theirs, s.Through)
 	if s.After != ofRemovers {
+		if s.Through > r.commit && theirs.Reach(r.commit) {
+			r.replaceAt = r.env.Now()
+		}
 		return
 	}
 	if theirs.Reach(r.commit) { // A member that came by a snapshot, or has restarted, may remember less than the others.

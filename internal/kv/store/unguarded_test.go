@@ -98,6 +98,44 @@ func TestASnapshotShowsAForkWithoutASuspect(t *testing.T) {
 	}
 }
 
+// repairOffer is what a third is offered by its leader, which has gone on without it.
+func repairOffer() wire.Offer {
+	desc := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)
+	return wire.Offer{Desc: desc, From: desc.Replicas[2], To: desc.Replicas[0], Applied: 4, AppliedTerm: 3, Priority: ranges.Repair}
+}
+
+// Until an upgrade is finished, a sender that itself came by a snapshot does not know how the terms began.
+func TestASnapshotWaitsForAMemberThatRemembers(t *testing.T) {
+	for name, h := range otherHistories {
+		t.Run(name, func(t *testing.T) {
+			v, offer := newThird(t, Config{}), repairOffer()
+			for _, member := range []otherHistory{{}, h} {
+				v.sum = nil
+				if err := v.store.Admit(offer); !errors.Is(err, replica.ErrBusy) {
+					t.Fatalf("before a member has told, the offer gets %v", err)
+				}
+				v.run(v.store, deleteEvery)
+				if err := v.hearSum(member.answer(t, offer.Desc, 2, v.sum)); !errors.Is(err, member.want) {
+					t.Fatalf("got %v, want %v", err, member.want)
+				}
+			}
+			if h.want == nil {
+				v.must(v.store.Admit(offer))
+			}
+		})
+	}
+}
+
+func TestASnapshotDoesNotWaitLongForAnAnswer(t *testing.T) {
+	v, offer := newThird(t, Config{}), repairOffer()
+	_ = v.store.Admit(offer)
+	v.run(v.store, 1500*time.Millisecond)
+	v.must(v.store.Admit(offer))
+
+	v, offer.Priority = newThird(t, Config{}), ranges.Rescue
+	v.must(v.store.Admit(offer))
+}
+
 func TestARemovalShowsAForkWithoutASuspect(t *testing.T) {
 	for name, h := range otherHistories {
 		t.Run(name, func(t *testing.T) {

@@ -128,12 +128,15 @@ func (h *storeHost) salvage(dataDir string, options engine.Options) error {
 // disk, and the node that took its place is the only one that can tell of it.
 func withSetAside(d control.Damage, stores []identity.SetAsideStore) control.Damage {
 	for _, s := range stores {
-		if s.Identity.Node == 0 {
+		which := fmt.Sprintf("the store of %v", s.Identity.Node)
+		if s.Err != nil && !errors.Is(s.Err, identity.ErrNoLabel) {
+			which = "a store whose identity cannot be read"
+		} else if s.Identity.Node == 0 {
 			continue // Its first boot did not finish.
 		}
 		d.Count++
 		if s.Time.After(d.At) {
-			d.At, d.What = s.Time, fmt.Sprintf("the store of %v could not be trusted, and is in %s", s.Identity.Node, filepath.Base(s.Path))
+			d.At, d.What = s.Time, fmt.Sprintf("%s could not be trusted, and is in %s", which, filepath.Base(s.Path))
 		}
 	}
 	return d

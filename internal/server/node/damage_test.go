@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 )
@@ -71,4 +72,17 @@ func TestALackOfDescriptorsDoesNotEndTheProcess(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A drain goes by this count to tell whether the node may have a range's last copy.
+func TestASetAsideStoreWhoseIdentityCannotBeReadIsDamage(t *testing.T) {
+	for cause, want := range map[error]int{
+		identity.ErrDamaged: 1,
+		syscall.EIO:         1,
+		errors.Join(identity.ErrDamaged, identity.ErrNoLabel): 0, // Its first boot did not finish.
+	} {
+		if got := withSetAside(control.Damage{}, []identity.SetAsideStore{{Err: cause}}).Count; got != want {
+			t.Errorf("after %q there are %d findings, want %d", cause, got, want)
+		}
+	}
 }

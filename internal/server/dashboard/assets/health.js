@@ -16,7 +16,7 @@ function troubles(status, blocked) {
     add(nodes.length, 'warn', `${plural(nodes.length, 'node')} ${what}`, `${names}${nodes.length > 8 ? ' and more' : ''}: ${detail}`);
   };
   // These come first, since they may be why ranges are unavailable. A store that has been set aside is no member.
-  for (const n of status.nodes.filter(n => n.damage?.warning && n.state !== 'removed')) {
+  for (const n of status.nodes.filter(n => n.damage?.warning)) {
     add(true, status.unavailable || n.damage.warning.includes('MAY BE LOST') ? 'bad' : 'warn', `${nodeName(n.id)} has a warning`, n.damage.warning);
   }
   add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'start any missing node with its directory; if the disks are gone for good, see "drover recover --help"');

@@ -1,0 +1,14 @@
+# During an upgrade a snapshot took a forked log, although a member could prove the fork
+
+It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md), and was left by [the comparison before a snapshot](bug-fork-is-replaced-unseen.md).
+
+**How it showed.** An independent tester had the old disk replaced and switched off, before an upgrade was finished. The new member led. The witness returned, took its snapshot and gave up its log in silence, six times of six. With the upgrade finished it found the fork.
+
+**Cause.** The receiver asked only the sender, once, and did not wait. The sender had itself come by a snapshot, and so did not know how the terms began. The third member did.
+
+**Fix.** The receiver asks all members with each offer. It refuses a repair until one has answered that [goes back far enough](bug-removal-takes-an-empty-answer.md), or for 1.5 s.
+A rescue is not held up, since its range may be down. There the answers still race with the data.
+
+**Cost.** Until an upgrade is finished, a voter's snapshot begins 0.2 s later, or 1.5 s if no member can tell, and `drover_snapshots_refused_total` counts the offers meanwhile. A node that needed 61 snapshots from 0.1.0 refused 488 offers, and caught up in 3 s as before.
+
+**Test.** `TestASnapshotWaitsForAMemberThatRemembers` and `TestASnapshotDoesNotWaitLongForAnAnswer`. The tester's script now finds the fork in each of four runs.
