@@ -31,7 +31,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Writers of large values starved a client with small ones](bug-large-writers-starve-a-light-client.md)
 - [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)
 - [An overload that overflows the queues between nodes deposes leaders](bug-full-queues-depose-leaders.md)
-- [`DBSIZE` of a small database is only an estimate if it is slow to count](bug-dbsize-estimates-a-slow-count.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)
@@ -76,6 +75,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [A full leader that heard too little kept its range, and refused every write](bug-deaf-full-leader-keeps-its-range.md)
 - [The scrub's renewal of old tables went past the disk's margin](bug-renewal-passes-the-margin.md)
 - [Voters waited for a candidate that did not hear their votes](bug-voters-wait-for-a-deaf-candidate.md)
 - [`GETSET`s of one byte got past the limit on sessions' memory](bug-one-byte-opens-a-session.md)
