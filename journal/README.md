@@ -32,6 +32,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)
 - [An overload that overflows the queues between nodes deposes leaders](bug-full-queues-depose-leaders.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
+- [A flood of new sessions takes a small node past its memory](bug-new-sessions-pass-the-memory.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)
 - [A certificate cannot be revoked](bug-certificates-cannot-be-revoked.md)

@@ -7,6 +7,9 @@ On a node with `--memory 128MiB` the sessions took 42 MiB and the node 143, agai
 
 **Fix.** A room of one is now `wire.NoRoom`, for which every value is too long that is not empty. No client asks for that room. In the same case the sessions took 22 MiB, and the node 97.
 
-**Cost.** Meanwhile a value of one byte takes two entries of the log, as longer ones do. Each write still leaves a new session its 80 bytes, as plain writes always have, so a flood of either can still take a small node past its memory: up to 191 MiB here.
+**Cost.** Meanwhile a value of one byte takes two entries of the log, as longer ones do. Each write still leaves a new session its 80 bytes, as plain writes always have, so a flood of either can still [take a small node past its memory](bug-new-sessions-pass-the-memory.md): up to 191 MiB here.
 
-**Test.** `TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory`. The tester wrote the fix, and nobody else has tested it yet.
+**Test.** `TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory`.
+
+**Independent test.** Another tester repeated the flood, and found that its sessions take no more than those of plain puts. Beside a flood that held a real node over the limit, `GETSET`s of empty and one-byte values each returned the value before, and none was refused.
+No client's room can come to be one. The test fails without the fix. Several nodes, and faults, were not tried.

@@ -110,6 +110,25 @@ func TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory(t *testing.T)
 	}
 }
 
+// No client can "take the node past --memory + 25%". The node is scaled down, and so is the flood.
+func TestNewSessionsOfPlainWritesStayWithinMemory(t *testing.T) {
+	if knownbug.Expect(t, "new-sessions-pass-the-memory", "the sessions alone take") {
+		return
+	}
+	const memory = 256 << 10
+	l := newLone(t)
+	w := l.openWriter(Config{SessionBudget: memory / 32, MaxSessionBytes: 3 * memory / 32})
+	for range 50 {
+		for range 100 {
+			w.write(wire.Request{Op: wire.Put, Value: []byte("v")})
+		}
+		l.run(w.Store, 100*time.Millisecond)
+		if kept := w.node.SessionBytes.Load(); kept > memory*5/4 {
+			t.Fatalf("the sessions alone take %d bytes, on a node of %d", kept, memory)
+		}
+	}
+}
+
 func TestSessionsKeepLongValuesOnlyWithinTheirLimit(t *testing.T) {
 	const limit = 12 << 20
 	l := newLone(t)
