@@ -49,9 +49,11 @@ type Chain struct {
 	home    ranges.RangeID
 	session wire.WriteID // With the last number given out. Zero until there is a link.
 
-	// stamp is for the next link. It does not fall while an earlier link may be open. Otherwise a late attempt at
+	// stamp is the least for the next link. It does not fall while an earlier link may be open. Otherwise a late attempt at
 	// that could outlast the session, and apply after the later one, or bring the session back without it.
 	stamp time.Duration
+
+	offered time.Duration // By SetStamp. Only a link takes it, since a leased read comes with one that may be long due.
 
 	links, writes, bytes int // Of the links.
 	failures             int // Commands that have failed.
@@ -82,7 +84,7 @@ func (ch *Chain) NeedsStamp(to ranges.RangeID) bool {
 }
 
 // SetStamp gives the stamp for links that are first sent from now on.
-func (ch *Chain) SetStamp(stamp time.Duration) { ch.stamp = max(ch.stamp, stamp) }
+func (ch *Chain) SetStamp(stamp time.Duration) { ch.offered = stamp }
 
 // NeedsRoute reports whether the head may be sent, and nothing is in flight that would answer it.
 func (ch *Chain) NeedsRoute() bool {
@@ -180,6 +182,7 @@ func (ch *Chain) Send(req *wire.Request, now clock.Time, open func() wire.WriteI
 	*req = wire.Request{Op: c.Op, Range: ch.home, Key: c.Key, Value: c.Value, Expected: c.Expected, Delta: c.Delta, Options: c.Options}
 	if c.stage == linked {
 		if c.open == 0 {
+			ch.stamp = max(ch.stamp, ch.offered)
 			c.since, c.stamp = now, ch.stamp
 		}
 		c.open++

@@ -177,3 +177,23 @@ func TestASessionWithAnOpenReadIsNotHandedOn(t *testing.T) {
 		t.Errorf("another write may follow it in %+v", session)
 	}
 }
+
+// The driver reads the clock only for a link. So the stamp that it gives with any other read may be hours ahead.
+func TestALeasedReadLeavesNoStampForTheWriteBehindIt(t *testing.T) {
+	var ch Chain
+	ch.Aim(2)
+	write := &Command{Op: wire.Put}
+	ch.Push(&Command{Op: wire.Get})
+	ch.Push(write)
+	ch.SetStamp(time.Hour)
+	_, attempts := sendAll(&ch)
+	ch.Hear(attempts[0], &wire.Response{})
+	ch.Collect()
+
+	ch.Aim(2)
+	ch.SetStamp(time.Second)
+	sendAll(&ch)
+	if write.Stamp() != time.Second {
+		t.Errorf("the write has the stamp %v", write.Stamp())
+	}
+}

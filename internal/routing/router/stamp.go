@@ -68,6 +68,10 @@ func (a *clockAsk) conclude(resp *wire.Response, news bool) {
 		return
 	}
 	if a.settled {
+		if resp.Code.Final() && a.serves(c.home) { // On a slow link, another question would be answered late too.
+			a.tell(resp)
+			c.told = a
+		}
 		c.mu.Unlock()
 		return
 	}
@@ -76,14 +80,23 @@ func (a *clockAsk) conclude(resp *wire.Response, news bool) {
 		c.refused(a.target.node, resp, news)
 		return
 	}
-	a.home.mu.Lock()
-	a.home.stamper.Told(resp, a.sent)
-	a.home.mu.Unlock()
+	a.tell(resp)
 	if now := clock.Now(); c.until.Sub(now) < min(now.Sub(a.sent), c.spare) {
 		c.fail(context.DeadlineExceeded) // A write sent with no time for its answer would end as unknown.
 		return
 	}
 	c.sendAttempt(a.target)
+}
+
+// serves reports whether a late answer to a, which may be nil, will still do for a write to home.
+func (a *clockAsk) serves(home *rangeState) bool {
+	return a != nil && a.home == home && clock.Now().Sub(a.sent) < refusalTimeout
+}
+
+func (a *clockAsk) tell(resp *wire.Response) {
+	a.home.mu.Lock()
+	defer a.home.mu.Unlock()
+	a.home.stamper.Told(resp, a.sent)
 }
 
 // stamp returns the stamp of a write that is first sent at now, and whether the range's clock should be read before.

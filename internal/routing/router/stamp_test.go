@@ -98,3 +98,24 @@ func TestAWriteThatGetsNoReadingIsNotApplied(t *testing.T) {
 	_, done := begin(r, increment("k"), 200*time.Millisecond)
 	wantOutcome(t, <-done, ErrNotApplied)
 }
+
+// On a link that is slower than the connection's watch, a second question would fare no better.
+func TestAReadingThatComesLateServesItsWrite(t *testing.T) {
+	eachWay(t, func(t *testing.T, c *routertest.Cluster, write func() error) {
+		var asked atomic.Bool
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			switch {
+			case call.Request.Op.Writes():
+			case asked.Swap(true):
+				call.Answer(wire.Response{Code: wire.Overloaded})
+				return true
+			default:
+				time.Sleep(500 * time.Millisecond) // The node answers no ping meanwhile.
+			}
+			return false
+		})
+		if err := write(); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
