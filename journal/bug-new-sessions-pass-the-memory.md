@@ -14,6 +14,7 @@ A flood of `GETSET`s in new sessions took it to 178. On two cores, which the cli
 
 **Cause.** The map of sessions, which was 78% of the heap. A plain write is never turned away for its session, and that takes 80 bytes for 6 to 7.5 s. So only the node's speed bounds them, and not its memory.
 Stamps have made it worse: even over the limit a leader takes one that is 6 s ahead, which nearly doubles that time.
+And that limit is the leader's own, so one with much memory takes stamps 125 s ahead for a follower with little. Under a leader of 8 GiB, another tester's stamps of 120 s took a follower of 128 MiB to 463 MiB in 70 s, and it was still growing. Without stamps it took 184.
 
 **What was tried.** Leaders refused any write in an unknown session while the node's sessions took over 9/32 of its memory. The node then took 115 and 125 MiB. But the flood fills that room and it stays full for seconds,
 so 3 of 82 runs of `drover put` beside it failed after 4 s, where none of 115 had. That breaks two other promises: that no client keeps others from sending small requests, and that a new write is never turned away for this. It was not kept.

@@ -47,3 +47,6 @@ See also `sim/stamps_test.go`, `router/stamp_test.go` and `TestAStampedWriteAppl
 
 In 3,000 seeds, 68,334 operations ended as unknown, against 77,009 before, and 449 retries were refused as forgotten, against 782. 3,000 disasters passed.
 So did 1,500 seeds that were changed for the purpose: memory was always short, and one stamp in ten was wrong, by up to 10 s early or 20 s late.
+
+Another independent tester tried for wrong answers on real nodes. A client repeated 7,152 increments for 270 s, always as new, with stamps from an hour early to 199 years late, across kills, restarts of all nodes, splits and moves. None applied twice or was called moved after it had applied; without stamps, many were.
+A model of every key saw nothing wrong in 440,000 commands under faults and floods of sessions. The tester did find that [an absurd age was read as a stamp](bug-absurd-age-is-read-as-a-stamp.md), and that [a large leader lets stamps fill a small follower](bug-new-sessions-pass-the-memory.md). `recover` and `restore` were read, and not run.

@@ -1271,10 +1271,13 @@ It now also gives the job [the cluster's list of ranges that are down](bug-slow-
 One case of `TestOtherClientsKeepTheirConnectionsAfterAFailedScan` wanted the connection kept after `MULTI`, `SCAN 0` and `DISCARD`, sent one at a time. phpredis sends just that, and [then returned other keys' values](bug-phpredis-shifts-after-select.md).
 Four cases of clients that can be told from it take its place. `TestPhpredisGetsNoShiftedReplyOnceItsCommandsAreServedAgain` wants the connection kept, and its writes refused, up to the `DISCARD`. No independent tester has judged this yet.
 ## With stamps
-These came with [stamps](stamps.md), and await an independent check.
+These came with [stamps](stamps.md).
 - `TestAPusherWaitsUntilItsCommandIsSent` also accepts that the command has asked for its range's clock. The wait is for credit, which that question takes and hands on. To wait for its answer would let a range without a leader hold up a whole pipeline.
 - The simulator's checks that a deposed or removed replica serves nothing leave out that question, which is new, and reads no key. Three kept bugs have new context, and make the same mistakes.
 - Most of the seeds' clients now stamp their writes. `TestScripts` runs as before, without stamps.
+
+An independent tester judged the first two as strict. The pusher's test still fails if the caller is let go while its node is dialed. The exemption covers no older request, and the seeds catch each of the three kept bugs.
+The third is weaker for writes without stamps, which old clients and unfinished upgrades still make: with `forward-restarts-age` put back, 6 of 1,500 seeds fail, against 27 if no client stamps. No seed is wholly without stamps. The scripts are as strict as before.
 
 ## Long bounds are mended, and the bounds' test has a second filter
 `TestABadBlockSparesANeighbourWithALongBound` [is no longer expected to fail](bug-bad-block-without-bounds.md), and `TestBlockBoundsHideNoKey` writes both properties.

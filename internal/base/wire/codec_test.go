@@ -37,7 +37,7 @@ var (
 		{Op: DeleteIfPresent, Range: 9, Options: Options{Flags: ReturnOld, Room: MaxValueBytes}, ID: testID},
 		{Op: DeleteIfPresent, Range: 9, Options: Options{Flags: ReturnOld, Room: 1, Seen: DigestOf(nil)}, ID: testID},
 		{Op: Put, Range: 9, Value: []byte("v"), ID: testID, Stamp: time.Millisecond},
-		{Op: Expire, Range: 9, Options: Options{TTL: -1}, ID: testID, Stamp: maxStamp},
+		{Op: Expire, Range: 9, Options: Options{TTL: -1}, ID: testID, Stamp: MaxStamp},
 		AskClock(9, []byte("k")),
 	}
 	responses = []Response{

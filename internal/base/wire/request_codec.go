@@ -90,7 +90,7 @@ const stampBit Op = 0x40
 // readClock reads a time on a range's clock, which is never zero.
 func readClock(r *codec.Reader) time.Duration {
 	millis := codec.Uint[uint64](r)
-	if millis == 0 || millis > uint64(maxStamp/time.Millisecond) {
+	if millis == 0 || millis > uint64(MaxStamp/time.Millisecond) {
 		r.Fail()
 		return 0
 	}

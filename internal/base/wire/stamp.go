@@ -15,8 +15,8 @@ const (
 	// was read, and a write may join a chain for as long as the head is retried.
 	MaxStampLead = stampsLast + RetryWindow + 5*time.Second
 
-	// maxStamp keeps a stamp from overflowing.
-	maxStamp = MaxTTL
+	// MaxStamp keeps a stamp from overflowing, and apart from any age that has.
+	MaxStamp = MaxTTL
 )
 
 // AskClock returns the request that precedes a write to key while its Stamper is Due.

@@ -173,7 +173,7 @@ func (c Writes) All() iter.Seq[Write] {
 			}
 			w.ID.Session, w.ID.Seq = wire.SessionID(r.Fixed()), codec.Uint[uint64](r)
 			w.Unanswered, w.Age = codec.Uint[uint16](r), readMillis(r)
-			if w.Age < 0 {
+			if w.Age < 0 && w.Age >= -wire.MaxStamp { // One that is lower has overflowed, and must apply as in version 0.1.0.
 				w.Age, w.Stamp = 0, -w.Age
 			}
 			w.Key, w.Value = r.Bytes(), r.Bytes()

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -28,4 +29,16 @@ func TestAStampedWriteAppliesOnceWhateverItsStamp(t *testing.T) {
 		c.want(Result{Code: wire.Forgotten}, first, 0)
 		c.want(sum(3), stamped(incr(8, 1), c.LastUse()), time.Hour) // Its age does not count.
 	}
+}
+
+// An age can overflow, also in a leader of version 0.1.0. The results are those of that version.
+func TestAnAgeThatHasOverflowedIsNoStamp(t *testing.T) {
+	c := newCounter(t)
+	c.pass(Timing{Elapsed: time.Hour})
+	c.want(sum(1), incr(7, 1), math.MinInt64+24*time.Hour)
+	c.pass(Timing{Elapsed: 2 * testRetention, Retention: testRetention})
+	if c.SessionBytes() != 0 {
+		t.Errorf("its session is kept until %v", c.LastUse())
+	}
+	c.want(Result{Code: wire.Forgotten}, incr(8, 1), math.MaxInt64)
 }
