@@ -90,6 +90,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A removed witness took an answer that showed nothing, and deleted its forked log](bug-removal-takes-an-empty-answer.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bug-damaged-node-is-called-empty.md)
 - [After a `scan` in another database, phpredis returned the values of other keys](bug-phpredis-shifts-after-select.md)
+- [After a `scan` in another database, phpredis took a `PONG` for a value or an `OK`](bug-phpredis-takes-a-pong-for-a-value.md)
 - [A web page could write through the plain Redis port, with a TLS hello](bug-browser-writes-by-a-tls-hello.md)
 - [A needed link that begins to lose large packets both ways silenced its ranges for 5 to 6 s](bug-jammed-link-times-out-twice.md)
 - [`recover` could never finish if the dead ranges had many long bounds](bug-recovery-job-is-too-large.md)

@@ -12,3 +12,6 @@ The node spared the connection, because a new one would carry out what it refuse
 **What stays with the library.** After several such scans it is several replies behind. Until it has used those up its commands get old errors, for which a `get` returns `false`.
 
 **Test.** `TestPhpredisGetsNoShiftedReplyOnceItsCommandsAreServedAgain`. In the tester's cases no `GET` returns another key's value any more. That tester wrote the fix.
+
+**Independent test.** The test fails with the fix undone. An independent tester ran 13,251 random sequences of `select`, `multi`, scans, pipelines and other calls with phpredis.
+The only wrong answers were [replies to `ping` and `echo` that came late](bug-phpredis-takes-a-pong-for-a-value.md), which is mended.

@@ -191,3 +191,15 @@ func TestPhpredisGetsNoShiftedReplyOnceItsCommandsAreServedAgain(t *testing.T) {
 	}
 	d.dial().script("GET a => nil")
 }
+
+// It would take a PONG for the OK of a later write, or for a value.
+func TestPhpredisGetsOnlyErrorsAfterAScanInAnotherDatabase(t *testing.T) {
+	c := open(t, nil).dial()
+	c.script("SELECT 1 => -ERR")
+	c.script("PING => PONG")
+	c.sendRaw(encode("SCAN", "0"))
+	c.expect("-ERR")
+	c.script("PING => -ERR\nECHO a => -ERR\nCLIENT ID => -ERR\nMULTI => -ERR\nSELECT 0 => -ERR\nDISCARD => -ERR")
+	c.sendRaw(encode("SELECT", "0"))
+	c.expect("-TRYAGAIN", "closed")
+}
