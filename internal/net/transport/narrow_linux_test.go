@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // loseLargePackets has a connection, or those that a listener accepts, drop each packet of over 1,400 bytes that arrives.
@@ -150,5 +151,33 @@ func TestAJamIsAlsoToldToANodeThatDials(t *testing.T) {
 				t.Errorf("the dialer was told: %v", got)
 			}
 		})
+	}
+}
+
+// It has forgotten the jam, and a range has no time for both an election and a timeout.
+func TestANodeThatRestartsIsToldOfANarrowLink(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "restart-forgets-a-jammed-link", "was not told") {
+		return
+	}
+	first, _ := listen(t, nil)
+	second, _ := listen(t, nil)
+	told := make(chan ranges.NodeID, 100)
+	adjust := func(cfg *PeerConfig) {
+		cfg.suspectAfter, cfg.Jammed = time.Hour, func(n ranges.NodeID) { told <- n }
+	}
+	one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+	narrowed := make(chan struct{})
+	one.post(func() {
+		one.link(linkID{2, wire.LaneRaft}).timedOut = true
+		one.Narrow(true)
+		close(narrowed)
+	})
+	<-narrowed
+	two.find(one)
+	two.send(numbered(1, nil))
+	<-one.raft
+	if len(told) == 0 {
+		t.Error("the new node was not told")
 	}
 }
