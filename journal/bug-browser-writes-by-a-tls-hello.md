@@ -10,3 +10,6 @@ The page's next request took the ticket to the node, and overwrote `k`, three ti
 **Cost.** Whoever types such a line loses the connection. No command begins so.
 
 **Test.** `TestABrowsersOtherProtocolsEndTheConnection`. In the tester's case `k` now keeps its value. That tester wrote the fix.
+
+**Independent test.** The test fails with the fix undone. An independent tester sent a real node each first byte, and hellos of up to 70,000 bytes in pieces, with a `SET` behind. None applied behind a control character but a tab or a carriage return.
+Binary keys and values, `redis-cli --pipe` and the plain lines of `redis-benchmark` still work. No browser was run again.

@@ -9,3 +9,6 @@
 **Cost.** On a nearly full disk, old tables stay old for longer, until there is room or a compaction has taken what lies above them.
 
 **Test.** `TestTheScrubRenewsNoTableWithoutRoomForThoseThatGoWithIt`. In the tester's case free space now stays at 564 MiB.
+
+**Independent test.** The test fails with the fix undone. An independent tester saw that case stay at 564 MiB, and with 972 MiB free saw tables renewed and at least 746 left.
+A store written in scattered order with less memory went from 560 MiB to 456 and refused no write, but it also went to 464 with a build that renews nothing.

@@ -1269,7 +1269,8 @@ It now also gives the job [the cluster's list of ranges that are down](bug-slow-
 
 ## A scan of phpredis within `MULTI` ends its connection at `DISCARD`
 One case of `TestOtherClientsKeepTheirConnectionsAfterAFailedScan` wanted the connection kept after `MULTI`, `SCAN 0` and `DISCARD`, sent one at a time. phpredis sends just that, and [then returned other keys' values](bug-phpredis-shifts-after-select.md).
-Four cases of clients that can be told from it take its place. `TestPhpredisGetsNoShiftedReplyOnceItsCommandsAreServedAgain` wants the connection kept, and its writes refused, up to the `DISCARD`. No independent tester has judged this yet.
+Four cases of clients that can be told from it take its place. `TestPhpredisGetsNoShiftedReplyOnceItsCommandsAreServedAgain` wants the connection kept, and its writes refused, up to the `DISCARD`.
+An independent tester judged the old case wrong, and the new ones as strict. They failed when the node ended the connection of a pipelined scan, of a named library or of a client that sent no such scan, and when it ended it at the scan itself.
 ## With stamps
 These came with [stamps](stamps.md).
 - `TestAPusherWaitsUntilItsCommandIsSent` also accepts that the command has asked for its range's clock. The wait is for credit, which that question takes and hands on. To wait for its answer would let a range without a leader hold up a whole pipeline.
@@ -1285,4 +1286,5 @@ An independent tester judged both as strict as before. The first keeps its case 
 The test of an old table is unchanged in effect, and still expected to fail.
 ## A jammed link's peer is heard
 `TestOneTimeoutNarrowsALinkBothWays` has nodes that send no heartbeats, and a node [tells of a timeout](bug-jammed-link-times-out-twice.md) only if those arrive. One new line notes their arrival. Its faults and assertions are the same, and it still fails without the fix.
-The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new field set. No independent tester has judged this yet.
+The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new field set.
+An independent tester judged both as strict as before. Every earlier sample is kept, and the test failed with its old message when no node told of a jam.
