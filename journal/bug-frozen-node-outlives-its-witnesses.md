@@ -30,4 +30,4 @@ Each part of the fix fails a test when it is undone, but for two that only spare
 Those now have the scripts `lagging_leader_awaits_a_witness` and `new_replica_takes_a_retry`, which each fail when their part is undone.
 
 New Go clients, old ones and Redis made 420,000 increments in ranges that had forgotten sessions: on three nodes that grew to five, on one that grew to three, and beside 0.1.0. Nodes were stopped, killed, paused and cut off from the clients, amid splits and moves.
-None applied twice or was lost. The one clear change is the second cost above. When clients could reach only one node, and that was killed and started, three times, 5 of 15,915 writes of new clients waited out their 10 s and ended as unknown. Before this round none of 13,269 did, and the slowest took 1.7 s. [That is open](bug-retry-waits-at-a-restarted-follower.md).
+None applied twice or was lost. The one clear change is the second cost above. When clients could reach only one node, and that was killed and started, three times, 5 of 15,915 writes of new clients waited out their 10 s and ended as unknown. Before these fixes none of 13,269 did, and the slowest took 1.7 s. [That is open](bug-retry-waits-at-a-restarted-follower.md).

@@ -1281,6 +1281,7 @@ An independent tester judged them as strict as before. The first still fails if 
 
 An independent tester judged the first two as strict. The pusher's test still fails if the caller is let go while its node is dialed. The exemption covers no older request, and the seeds catch each of the three kept bugs.
 The third is weaker for writes without stamps, which old clients and unfinished upgrades still make: with `forward-restarts-age` put back, 6 of 1,500 seeds fail, against 27 if no client stamps. No seed is wholly without stamps. The scripts are as strict as before.
+So `TestUnstamped` now plays the same seeds with no stamp at all, and `.ci/run` runs as many of them as it did before stamps.
 
 ## Long bounds are mended, and the bounds' test has a second filter
 `TestABadBlockSparesANeighbourWithALongBound` [is no longer expected to fail](bug-bad-block-without-bounds.md), and `TestBlockBoundsHideNoKey` writes both properties.

@@ -25,6 +25,7 @@ var (
 	disastrous = flag.Bool("disaster", false, "the seed is one of TestDisasters")
 	withCopies = flag.Bool("copies", false, "the seed is one of TestCopies")
 	badPages   = flag.Bool("bad-pages", false, "the seed is one of TestBadPages")
+	unstamped  = flag.Bool("unstamped", false, "the seed is one of TestUnstamped")
 )
 
 // rareStates are those that a large run must reach, or it shows little.
@@ -56,6 +57,9 @@ func TestCopies(t *testing.T) { runSeeds(t, RunWithCopies, []string{"start-from-
 
 // TestBadPages does the same for runs in which restarts rebuild a page of the log.
 func TestBadPages(t *testing.T) { runSeeds(t, RunWithBadPages, []string{"page-rebuilt"}) }
+
+// TestUnstamped does the same for runs in which every write is known by its age.
+func TestUnstamped(t *testing.T) { runSeeds(t, RunWithoutStamps, rareStates) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Runs leave much garbage and keep nothing.
@@ -95,7 +99,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, or -bad-pages for one of TestBadPages")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -bad-pages for one of TestBadPages, or -unstamped for one of TestUnstamped")
 		return
 	}
 	for _, name := range rareStates {
@@ -138,6 +142,8 @@ func TestReplay(t *testing.T) {
 		run = RunWithCopies
 	} else if *badPages {
 		run = RunWithBadPages
+	} else if *unstamped {
+		run = RunWithoutStamps
 	}
 	r := run(*replay, out)
 	must(out.Flush())

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -52,4 +53,13 @@ func (c *cluster) age(req *wire.Request, since time.Duration) time.Duration {
 		return 0
 	}
 	return clock.AtMost(c.now - since)
+}
+
+// RunWithoutStamps is Run, but no write has a stamp, as before an upgrade is finished.
+func RunWithoutStamps(seed uint64, trace io.Writer) Result {
+	d := newDice(seed)
+	p := drawProfile(d)
+	p.stamps = false
+	c := newCluster(d, p, trace)
+	return c.result(seed, c.play)
 }
