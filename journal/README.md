@@ -78,6 +78,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 
 ### Fixed
 - [An absurd age is read as a stamp](bug-absurd-age-is-read-as-a-stamp.md)
+- [A new planner ended a damaged node's drain before it had heard of the damage](bug-drain-is-judged-before-vitals.md)
+- [A drain called a node empty that kept the last copy from before a recovery](bug-drain-ignores-a-fenced-copy.md)
 - [A full leader that heard too little kept its range, and refused every write](bug-deaf-full-leader-keeps-its-range.md)
 - [A client on a slow link threw away the answer to its question for the clock](bug-late-clock-reading-is-dropped.md)
 - [A Redis write behind a read of its key was refused for a stamp that was too high](bug-write-behind-a-read-keeps-an-old-guess.md)

@@ -11,3 +11,5 @@ It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md).
 **Cost.** None. The warning still goes when the machine is switched off, and `drover drain --wait` does not repeat it.
 
 **Test.** `TestStatusShowsTheWarningOfARemovedNode` and `TestARemovedNodeWarnsForAsLongAsItRuns`. The tester's script now gets the warning.
+
+Another independent tester read the change and found no fault in it. Its tests fail without it.

@@ -10,3 +10,5 @@ That lost no write, since `drover recover` cannot use such a store. It can if th
 **Cost.** None. A store that has lost both files altogether still passes for a first boot.
 
 **Test.** `TestASetAsideStoreWhoseIdentityCannotBeReadIsDamage`. In the tester's script `status` now names the store, and the drain waits.
+
+Another independent tester read the change and found no fault in it. The test fails without it. A new planner [could miss any damage](bug-drain-is-judged-before-vitals.md).

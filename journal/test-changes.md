@@ -1291,3 +1291,7 @@ The test of an old table is unchanged in effect, and still expected to fail.
 `TestOneTimeoutNarrowsALinkBothWays` has nodes that send no heartbeats, and a node [tells of a timeout](bug-jammed-link-times-out-twice.md) only if those arrive. One new line notes their arrival. Its faults and assertions are the same, and it still fails without the fix.
 The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new field set.
 An independent tester judged both as strict as before. Every earlier sample is kept, and the test failed with its old message when no node told of a jam.
+The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new field set. No independent tester has judged this yet.
+
+## A node whose replica waits for a copy sends vitals
+A node without vitals [now counts as damaged](bug-drain-is-judged-before-vitals.md), so the first case of `TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown` would have passed for that reason alone. It sends empty vitals, and a new case sends none. No second person has judged this yet.

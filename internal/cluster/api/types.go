@@ -124,7 +124,7 @@ type Node struct {
 	// Abstains says that it leaves leading to others, because its followers lately did not acknowledge its entries.
 	Abstains bool `json:"abstains"`
 
-	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
+	Garbage    int     `json:"garbage"` // Replicas that were removed, or set aside by a recovery, and whose data is not yet deleted.
 	Slow       bool    `json:"slow"`    // Most of its peers find it much later than others, or did and its leaders are not back yet.
 	Full       bool    `json:"full"`    // Its disk is nearly full, so it takes no more replicas.
 	DiskFree   int64   `json:"disk_free"`

@@ -117,8 +117,9 @@ func TestADisplacedNodeIsNotCalledEmptyWhileARangeIsDown(t *testing.T) {
 
 func TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown(t *testing.T) {
 	for name, damaged := range map[string]report.Report{
-		"a replica waits for a copy": {Node: 4, Run: 1, Counts: report.Counts{Waiting: 1}},
-		"it has kept files":          {Node: 4, Run: 1, Vitals: &report.Vitals{Damage: api.Damage{Count: 1}}},
+		"a replica waits for a copy":  {Node: 4, Run: 1, Counts: report.Counts{Waiting: 1}, Vitals: &report.Vitals{}},
+		"its vitals have yet to come": {Node: 4, Run: 1},
+		"it has kept files":           {Node: 4, Run: 1, Vitals: &report.Vitals{Damage: api.Damage{Count: 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

@@ -67,7 +67,7 @@ type Load struct {
 
 // Counts are a node's own totals, against which the planner checks its view.
 type Counts struct {
-	Replicas, Garbage int
+	Replicas, Garbage int   // Garbage includes the replicas that a recovery has set aside.
 	Waiting           int   // Replicas that have no data. Replicas leaves them out.
 	Moves             Tally // Those that this run ended, as their leader.
 }
