@@ -34,6 +34,9 @@ type absences struct {
 // reach a verdict, and then has to report it.
 const inheritFor = 2 * health.Limit
 
+// unprovenFor is longer than one leader takes to reach a verdict, and to report it.
+const unprovenFor = health.Limit + health.Recovery
+
 // SetDeadAfter says how long a voter may be missing before it is replaced.
 func (p *Planner) SetDeadAfter(d time.Duration) { p.deadAfter = d }
 
@@ -95,6 +98,32 @@ func (p *Planner) LedBy(id ranges.NodeID) iter.Seq[ranges.RangeID] {
 			}
 		}
 	}
+}
+
+// timeUnproven takes the verdicts of a leader's report. A leader needs health.Limit to find a voter missing, so leaders
+// that change sooner would never do so. A voter that has proved itself to none of them for unprovenFor is Silent.
+func (p *Planner) timeUnproven(ri *rangeInfo, verdicts ranges.NodeVerdicts) ranges.NodeVerdicts {
+	if ri == p.system {
+		return verdicts // Its leader is the planner, and leaves a voter with a full disk Unproven.
+	}
+	before := ri.unproven
+	ri.unproven, verdicts = nil, slices.Clone(verdicts)
+	for i, v := range verdicts {
+		if v.Verdict != health.Unproven {
+			continue
+		}
+		if ri.unproven == nil {
+			ri.unproven = map[ranges.NodeID]clock.Time{}
+		}
+		since, was := before[v.Node]
+		if !was {
+			since = p.now
+		}
+		if ri.unproven[v.Node] = since; p.now.Sub(since) >= unprovenFor {
+			verdicts[i].Verdict = health.Silent
+		}
+	}
+	return verdicts
 }
 
 // findAbsences brings those of ri up to date.

@@ -149,7 +149,7 @@ func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
 		p.learn(now, ri, r.Route)
 		if r.Desc.Generation == ri.Desc.Generation && r.Leader == ri.Leader {
 			ri.Bytes, ri.Stuck = max(r.Bytes, 0), r.Stuck
-			ri.Voters, ri.reportedBy = r.Voters, ri.leader
+			ri.Voters, ri.reportedBy = p.timeUnproven(ri, r.Voters), ri.leader
 			p.setRates(ri, r.WritesPerS, r.ReadsPerS)
 		}
 	})
