@@ -84,6 +84,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A full leader that heard too little kept its range, and refused every write](bug-deaf-full-leader-keeps-its-range.md)
 - [A client on a slow link threw away the answer to its question for the clock](bug-late-clock-reading-is-dropped.md)
 - [A Redis write behind a read of its key was refused for a stamp that was too high](bug-write-behind-a-read-keeps-an-old-guess.md)
+- [Voters whose votes were slow took each other's terms for ever](bug-voters-outwait-each-other.md)
 - [The scrub's renewal of old tables went past the disk's margin](bug-renewal-passes-the-margin.md)
 - [Voters waited for a candidate that did not hear their votes](bug-voters-wait-for-a-deaf-candidate.md)
 - [`GETSET`s of one byte got past the limit on sessions' memory](bug-one-byte-opens-a-session.md)

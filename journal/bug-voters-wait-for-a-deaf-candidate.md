@@ -11,3 +11,6 @@ A script of that kind kept two sound voters from answering for over 5 s. The see
 At up to 2.5 s there was no difference, nor for a range of three voters whose messages all took up to 3 s.
 
 **Test.** The script `voters_outwait_no_deaf_candidate`. Of 120 scripted moves with a faulty leader and such a candidate, 11 left a write unanswered before, and none does now.
+
+**Independent test.** The script fails with the fix undone, and `net-deaf-successor` passed on real nodes. `net-needed-is-late` failed as it did before, at 6.5 s.
+In the simulator, an independent tester found that [slow votes now elected nobody](bug-voters-outwait-each-other.md), which is mended: the 2 s double when they have run out.

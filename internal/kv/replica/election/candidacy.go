@@ -59,20 +59,27 @@ type ballot struct {
 	candidate ranges.ReplicaID
 	term      ranges.Term
 	until     clock.Time
+	doublings uint8
 }
 
 // Voted notes that this replica has voted for another, which has just asked, or asked again. Asking again earns
-// it no more time: it may be the one that cannot hear, and the others need not wait for it.
+// it no more time: it may be the one that cannot hear, and the others need not wait for it. But the time doubles
+// whenever it has run out with no leader, or voters whose votes take longer would take each other's terms for ever.
 func (s *Schedule) Voted(v View, candidate ranges.ReplicaID) {
-	if s.ballot.candidate != candidate || s.ballot.term != v.Term {
-		s.ballot = ballot{candidate, v.Term, v.Now.Add(patience)}
+	b := &s.ballot
+	if b.candidate == candidate && b.term == v.Term {
+		return
 	}
+	if b.until != 0 && v.Now >= b.until {
+		b.doublings = min(b.doublings+1, maxDoublings)
+	}
+	b.candidate, b.term, b.until = candidate, v.Term, v.Now.Add(patience<<b.doublings)
 }
 
 // Withdrew notes that another replica is not a candidate, if it was one.
 func (s *Schedule) Withdrew(other ranges.ReplicaID) {
 	if s.ballot.candidate == other {
-		s.ballot = ballot{}
+		s.ballot.candidate = 0
 	}
 }
 

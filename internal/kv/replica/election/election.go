@@ -212,6 +212,6 @@ func (s *Schedule) Acknowledged(v View) {
 func (s *Schedule) Won() (missedLeader bool) {
 	missedLeader = s.tries > 0 && !s.newborn
 	s.Reset()
-	s.madeWay, s.wasIgnored, s.candidacy = 0, false, candidacy{}
+	s.madeWay, s.wasIgnored, s.candidacy, s.ballot = 0, false, candidacy{}, ballot{}
 	return missedLeader
 }
