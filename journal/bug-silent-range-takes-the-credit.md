@@ -17,3 +17,6 @@ Under the same load, 2 of 12 runs had refused about 20 of 160 writes to the soun
 Nor has giving back the credit of the earlier calls, since a busy range seems silent too. A fixed share for each range would slow a client that uses only one.
 
 **Test.** `TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers` and `TestScoutsGoOneAtATime`. `TestACallThatWaitsAsARangeFallsSilentIsServed` is expected to fail.
+
+**Independent test.** The first test fails with the router's change undone. On a busy machine, `overload-many-clients` passed twice, and `overload-grow`, `overload-large-values` and `slow-and-dead` once each.
+By the code, a scout that is a key's queue takes no credit for its later commands either, until it is empty or has to find a node again. No harm from that was shown.

@@ -1295,3 +1295,6 @@ The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new fi
 
 ## A node whose replica waits for a copy sends vitals
 A node without vitals [now counts as damaged](bug-drain-is-judged-before-vitals.md), so the first case of `TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown` would have passed for that reason alone. It sends empty vitals, and a new case sends none. No second person has judged this yet.
+
+**Verdict** of an independent tester, who did not write it: it is as strict for the bug, in which heartbeats do arrive. It fails if the timeout is not noted, and if the handshake's news is ignored. Every earlier sample is kept.
+One reservation: without the new line it still fails, and the line sets the field itself, so the test does not show that a heartbeat does.
