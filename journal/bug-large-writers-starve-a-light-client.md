@@ -18,4 +18,4 @@ With 300 large writers, a few to 200 writes ran into their deadline of 10 s and 
 
 **Test.** `TestSmallCallsGetAShareLikeLargeOnes`, and `overload-large-values` of `tools/check`.
 `TestLargeWritersLeaveEveryRangeToALightClient` is expected to fail. On four cores its 800 writers left gaps of 8 to 9 s in three runs of three; 300 left 2.0 and 4.4 s, and 100 at most 2.7 s.
-Since that depends on the machine's speed, it runs only if `-run` selects it.
+That depends on the machine's speed, so a pass on many cores proves nothing. `.ci/run` runs it, and [fails only if something crashes](test-changes.md#the-test-of-a-starved-light-client-runs-in-ci).

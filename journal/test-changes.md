@@ -1298,3 +1298,12 @@ A node without vitals [now counts as damaged](bug-drain-is-judged-before-vitals.
 
 **Verdict** of an independent tester, who did not write it: it is as strict for the bug, in which heartbeats do arrive. It fails if the timeout is not noted, and if the handshake's news is ignored. Every earlier sample is kept.
 One reservation: without the new line it still fails, and the line sets the field itself, so the test does not show that a heartbeat does.
+## `DBSIZE` counts very many ranges
+`TestDBSizeCountsASmallDatabaseInVeryManyRanges` [is no longer expected to fail](bug-dbsize-estimates-a-slow-count.md), and the fake cluster has stretches.
+An independent tester judged it as strict as before. Its keys, delay, budget and assertion are the same, and it fails without the fix. No unit test of that change calls the real `StretchEnd`; real nodes showed that it works.
+
+## The test of a starved light client runs in CI
+`.ci/run` left out `TestLargeWritersLeaveEveryRangeToALightClient`. It is now `heavy`, with the same load, timing and limit of 5 s, and uses the new `knownbug.ExpectOnAnyMachine`.
+In `.ci/run` a panic, a data race or a node that ends by itself fails it. Any other failure, such as a cluster that does not start or get even, or a run of over two minutes, is listed as `FAILED IN ANOTHER WAY`, and fails nothing.
+That excuses more than `Expect` does, and could hide a real fault in setting up. `TestAnOverloadOfLargeValuesCausesNoCollapse` sets up the same cluster, with fewer clients, and excuses nothing. Run by hand, the test is as strict as before.
+`TestOnAnyMachineOnlyACrashFailsTheBuild` checks each outcome. It was run on four cores, also beside 24 busy loops, but not on 32. No independent tester has judged this yet.

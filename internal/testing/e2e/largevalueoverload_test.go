@@ -133,12 +133,10 @@ func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
 }
 
 // Beside 800 writers of large values, a light client keeps one small write open in each range. None may be silent for 5 s.
-// Whether one is depends on the machine's speed, so .ci/run leaves this out. Select it by name, on four cores.
+// Whether one is depends on the machine's speed, so a pass on many cores does not show that the bug is fixed. Try it on four.
 func TestLargeWritersLeaveEveryRangeToALightClient(t *testing.T) {
-	if flag.Lookup("test.run").Value.String() == "" {
-		t.Skip("runs if -run selects it")
-	}
-	if knownbug.Expect(t, "large-writers-starve-a-light-client", "took no small write for") {
+	heavy(t)
+	if knownbug.ExpectOnAnyMachine(t, "large-writers-starve-a-light-client", "took no small write for", 2*time.Minute) {
 		return
 	}
 	const buckets, length = 24, 9 * time.Second

@@ -2,6 +2,7 @@
 package knownbug
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 const (
@@ -18,6 +20,9 @@ const (
 
 // crash matches a data race or a panic, of the test or of a node, and an invariant that broke in the simulator.
 var crash = regexp.MustCompile(`WARNING: DATA RACE|race detected during|\bpanic: |\bfatal error: |\binvariant broken at `)
+
+// nodeEnded matches what localcluster says of a node that ended by itself, with or without a panic.
+var nodeEnded = regexp.MustCompile(`\bnode\d+(: exit status |: signal: | exited: )`)
 
 // Expect says that the test fails because of the bug that journal/bug-NAME.md describes, with
 // output that matches the regular expression symptom. The test must begin with
@@ -34,10 +39,40 @@ func Expect(t *testing.T, name, symptom string) (done bool) {
 	if os.Getenv(runningVariable) != "" {
 		return false
 	}
+	output, err := run(t.Context(), t, name)
+	judge(t, name, symptom, output, err)
+	return true
+}
+
+// ExpectOnAnyMachine is Expect for a test that a busy machine may not even be able to set up. In .ci/run only
+// a crash fails it, and it is ended after limit. Any other failure is reported as such. Elsewhere it is Expect.
+func ExpectOnAnyMachine(t *testing.T, name, symptom string, limit time.Duration) (done bool) {
+	t.Helper()
+	if os.Getenv(runningVariable) != "" || os.Getenv(reportVariable) == "" {
+		return Expect(t, name, symptom)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	switch output, err := run(ctx, t, name); {
+	case err != nil && nodeEnded.Match(output):
+		t.Errorf("the known bug %s does not explain that a node ended: %v\n%s", name, err, output)
+	case err != nil && !crash.Match(output) && !regexp.MustCompile(symptom).Match(output):
+		report(t, "%s: %s FAILED IN ANOTHER WAY, which is excused: %v: %.400q", name, t.Name(), err, output)
+	default:
+		judge(t, name, symptom, output, err)
+	}
+	return true
+}
+
+func run(ctx context.Context, t *testing.T, name string) (output []byte, err error) {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	test := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+pattern, "-test.timeout="+flag.Lookup("test.timeout").Value.String())
+	test := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.run="+pattern, "-test.timeout="+flag.Lookup("test.timeout").Value.String())
 	test.Env = append(os.Environ(), runningVariable+"="+name)
-	output, err := test.CombinedOutput()
+	return test.CombinedOutput()
+}
+
+func judge(t *testing.T, name, symptom string, output []byte, err error) {
+	t.Helper()
 	switch {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("%s", output)
@@ -50,7 +85,6 @@ func Expect(t *testing.T, name, symptom string) (done bool) {
 	default:
 		t.Errorf("the known bug %s shows as %q, but the test failed in another way: %v\n%s", name, symptom, err, output)
 	}
-	return true
 }
 
 func report(t *testing.T, format string, args ...any) {
