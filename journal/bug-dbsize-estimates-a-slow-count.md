@@ -14,3 +14,6 @@ In the same case, beside two nodes of 0.1.0, all 256 answers were right. Another
 **Cost.** A slow count takes up to a second longer, and [one that is too slow is refused](bug-dbsize-refuses-a-slow-count.md).
 
 **Test.** `TestDBSizeCountsASmallDatabaseInVeryManyRanges` and `TestDBSizeGivesNoEstimateForACountThatIsTooSlow`. `TestCountsShareTheirTurns` checks the bound.
+
+An independent tester tried 3,000 keys in 500 ranges and more, with splits, kills, pauses and a restart with a stale map, also beside two nodes of 0.1.0, and found no wrong count. Counts of large values kept nodes of 128 MiB within their memory.
+But [many counts at once are refused](bug-dbsize-refuses-a-slow-count.md) on far less data than one alone.
