@@ -5,8 +5,11 @@ After `select(1)`, `scan`, `ping` and `select(0)`, a `get` returned `+PONG`, or 
 
 **Cause.** The library was a reply behind, and the node knew it. But in another database it still carried out the commands that touch no key.
 
-**Fix.** After such a `scan` it refuses those too, until the connection ends. `QUIT` still works.
+**Fix.** After such a `scan` it refuses those too, until the connection ends. `QUIT` still ends it, with an error.
 
 **Cost.** A client that cannot be told from phpredis gets an error for `PING` and the like there.
 
 **Test.** `TestPhpredisGetsOnlyErrorsAfterAScanInAnotherDatabase`. None of 7,170 random sequences now has a wrong answer. That tester wrote the fix.
+
+**Independent test.** The test fails with the fix undone. An independent tester added 18 more kinds of call, and `pconnect`, and found no wrong answer in 9,621 sequences.
+But the `OK` of a raw `QUIT` was still taken for a later reply, in 41 of 2,380, by a program that went on using the object. That tester made it an error too: see `TestPhpredisGetsNoOKForAQuitAfterAScan`.

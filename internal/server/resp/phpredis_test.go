@@ -203,3 +203,14 @@ func TestPhpredisGetsOnlyErrorsAfterAScanInAnotherDatabase(t *testing.T) {
 	c.sendRaw(encode("SELECT", "0"))
 	c.expect("-TRYAGAIN", "closed")
 }
+
+func TestPhpredisGetsNoOKForAQuitAfterAScan(t *testing.T) {
+	for _, first := range []string{"SELECT 1", "MULTI"} {
+		c := open(t, nil).dial()
+		c.script(first + " => -ERR")
+		c.sendRaw(encode("SCAN", "0"))
+		c.expect("-ERR")
+		c.sendRaw(encode("QUIT"))
+		c.expect("-TRYAGAIN", "closed")
+	}
+}
