@@ -18,4 +18,4 @@ While a node is down, a link that has jammed one way only, or in an overload, no
 On real nodes, with the faults as above and six choices of dead node and writers, the longest gap was 6.2 s in three runs before the fix, and 4.1 to 4.4 s in the others. It is now 2.2 to 4.1 s.
 
 **Independent test.** The first two tests fail if no node tells of a jam. With real nodes and writers on one of them, an independent tester saw a longest gap of 4.1 s in six runs, and 5.1 or 6.1 s in six of an earlier build.
-Beside 0.1.0 on either end, the link stayed jammed, and served within a second of its mending. No count was wrong, and the replicas agreed. But [a restart on the jammed link](bug-restart-forgets-a-jammed-link.md) still takes too long.
+Beside 0.1.0 on either end, the link stayed jammed, and served within a second of its mending. No count was wrong, and the replicas agreed. But [a restart on the jammed link](bug-restart-forgets-a-jammed-link.md) took too long, and still does if neither end knows of the jam.

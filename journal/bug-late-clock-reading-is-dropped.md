@@ -10,3 +10,5 @@ With 2 s, two of three first writes to a range were refused after 4 s, with "no 
 **Fix.** A late reading serves the call's next attempt, if it was asked for within 4 s. Those writes now take two round trips, and none is refused. It costs nothing.
 
 **Test.** `TestAReadingThatComesLateServesItsWrite`.
+
+**Independent test.** An independent tester reran the case with round trips of 0.29, 0.32, 2 and 3 s. Each first write took two of them, and none was refused.

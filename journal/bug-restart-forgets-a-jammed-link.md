@@ -1,12 +1,22 @@
-# A node that restarts on a needed link that loses large packets silences its ranges for up to 7.5 s (open)
+# A node that restarts on a needed link that loses large packets silences its ranges for up to 7.5 s, unless its peer knows of the fault (open)
 
 **How it showed.** An independent tester of [the fix for such a link](bug-jammed-link-times-out-twice.md) had one real node of three dead, and the link between the others dropping packets of over 1,400 bytes, under writes of 3 KB.
 Once writes flowed again, one of the two was killed and started at once. The longest gap was 7.4 or 7.5 s in eight runs of eight, where 5 s is promised. On a sound link it was 3.4 s. No count was wrong, and the replicas agreed.
 
-It was the same just before that fix. With builds from before [stamps](stamps.md) it was 4.9 to 5.7 s in five runs, and 7.4 s in one. What lengthened it was not traced.
+It was the same just before that fix. With builds from before [stamps](stamps.md) it was 4.9 to 5.7 s in five runs, and 7.4 s in one.
 
-**Cause.** By the code, the node has forgotten the jam, and its peer tells only of a timeout of the last 2 s. So it needs a timeout of its own, besides the election.
+**Cause.** The node had forgotten the jam, and its peer told only of a timeout of the last 2 s. So it needed a timeout of its own, which begins with its first large packet.
 
-**What was tried.** Nothing yet. The peer could tell of any link that it keeps narrow. But it keeps one so long after it is mended, which halves what an overloaded link carries, and a node takes the news only from a peer whose heartbeat it has heard.
+**Why stamps made it longer.** Another tester watched the sockets with `ss`. In the commit before stamps, a connection was first seen stuck 2.3 to 2.9 s after the restart, and the gap was 5.0 or 5.1 s. In that of stamps it was 3.5 or 3.6 s, and the gap 7.3 or 7.4 s (three runs each).
+By the code, the restarted node used to forward its clients' large writes early, so the timeout overlapped the election. Now it first asks for the range's clock, which is small, and nothing large leaves until there is a leader.
+That fits the older build, which with no writer on the restarted node was also stuck only from 3.5 s, and silent for 6.3 and 7.4 s. So the old figure was the workload's luck. Why some ranges need 2 s more after the timeout was not traced. The mends to the question for the clock changed nothing.
 
-**Test.** `TestANodeThatRestartsIsToldOfANarrowLink`, which is expected to fail.
+**Fix, in part.** A node tells of a jam in every handshake for as long as it sends that peer small packets. The peer takes the news even before it has heard a heartbeat.
+The gap is now 3.3 or 3.4 s, as on a sound link, in ten restarts of ten. In two of them the node was down for 12 s.
+
+**Cost.** A link that was mended while some node is still in trouble keeps its small packets across a restart of one end, which used to end them in that direction. They end with the trouble, as before. No format changes.
+
+**What is open.** If both nodes restart, or the jam begins while one is down, neither knows. The gap is then 7.3 or 7.4 s in four runs of four, and was 8.1 to 9.1 s before stamps and the fix for two timeouts. Nothing was tried.
+A node could try a new link with a large message while it waits for the election.
+
+**Test.** `TestANodeThatRestartsIsToldOfANarrowLink` and `TestAJamIsHeardOfBeforeTheFirstHeartbeat`. `TestANewLinkThatIsJammedNeedsNoTimeout` is expected to fail. The second tester wrote the fix.

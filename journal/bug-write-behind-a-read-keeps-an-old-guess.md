@@ -11,3 +11,4 @@ so the write behind the read kept that, and the leader refused it as over 125 s 
 **Fix.** Only a link raises a chain's stamp. It costs nothing.
 
 **Test.** `TestALeasedReadLeavesNoStampForTheWriteBehindIt`. The tester's case is now served at once.
+The tester of [a restart on a jammed link](bug-restart-forgets-a-jammed-link.md) reran it, with the same result.

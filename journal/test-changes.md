@@ -1307,3 +1307,6 @@ An independent tester judged it as strict as before. Its keys, delay, budget and
 In `.ci/run` a panic, a data race or a node that ends by itself fails it. Any other failure, such as a cluster that does not start or get even, or a run of over two minutes, is listed as `FAILED IN ANOTHER WAY`, and fails nothing.
 That excuses more than `Expect` does, and could hide a real fault in setting up. `TestAnOverloadOfLargeValuesCausesNoCollapse` sets up the same cluster, with fewer clients, and excuses nothing. Run by hand, the test is as strict as before.
 `TestOnAnyMachineOnlyACrashFailsTheBuild` checks each outcome. It was run on four cores, also beside 24 busy loops, but not on 32. No independent tester has judged this yet.
+
+## A restarted node is told of a jam
+`TestANodeThatRestartsIsToldOfANarrowLink` [is no longer expected to fail](bug-restart-forgets-a-jammed-link.md), and is otherwise unchanged. `TestAPeersTimeoutNarrowsALinkAndCallsForNoTrial` only drops an argument that is gone.

@@ -68,7 +68,8 @@ type Hello struct {
 	// Offers is the dialer's boot, if History is only the end of its history. It needs Awaits.
 	Offers Boot
 
-	// Jammed says that the dialer's last connection on the Raft lane has just timed out, although it heard the other node.
+	// Jammed says that the dialer's last connection on the Raft lane has just timed out, although it heard the other node,
+	// or that it still sends that node small packets after such a timeout.
 	Jammed bool
 }
 

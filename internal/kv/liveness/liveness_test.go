@@ -227,12 +227,23 @@ func TestAPeersTimeoutNarrowsALinkAndCallsForNoTrial(t *testing.T) {
 	one := &p.ends[0]
 	p.run(time.Second)
 	one.slow = true
-	one.Jammed(2, p.now(0))
+	one.Jammed(p.now(0))
 	if one.Narrow(p.now(0)) {
 		t.Error("narrow although no range needs the link")
 	}
 	one.Share(3, 1) // It is never heard.
 	if !one.Narrow(p.now(0)) {
 		t.Error("not narrow although the third node is gone")
+	}
+}
+
+// A node that has just started is told in the handshake, before any heartbeat.
+func TestAJamIsHeardOfBeforeTheFirstHeartbeat(t *testing.T) {
+	p := newPair()
+	one := &p.ends[0]
+	one.Share(3, 1)
+	one.Jammed(p.now(0))
+	if !one.Narrow(p.now(0)) {
+		t.Error("the news was dropped")
 	}
 }

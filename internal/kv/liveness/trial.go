@@ -66,11 +66,8 @@ func (t *Tracker) TimedOut(peer ranges.NodeID, now clock.Time) {
 }
 
 // Jammed takes the news that a peer's messages did not reach this node. That says nothing of its own, so it needs no trial.
-func (t *Tracker) Jammed(peer ranges.NodeID, now clock.Time) {
-	if t.Peer(peer).HeardLately(now) {
-		t.jammedUntil = now.Add(jamLasts)
-	}
-}
+// After a restart, the news may come before the peer's first heartbeat.
+func (t *Tracker) Jammed(now clock.Time) { t.jammedUntil = now.Add(jamLasts) }
 
 // Narrow reports whether Raft's messages should go in small packets where large ones seem to be lost. They should while this
 // node awaits a trial, since a range may need its longer log. They also should if a link has jammed, for as long as some

@@ -157,9 +157,6 @@ func TestAJamIsAlsoToldToANodeThatDials(t *testing.T) {
 // It has forgotten the jam, and a range has no time for both an election and a timeout.
 func TestANodeThatRestartsIsToldOfANarrowLink(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "restart-forgets-a-jammed-link", "was not told") {
-		return
-	}
 	first, _ := listen(t, nil)
 	second, _ := listen(t, nil)
 	told := make(chan ranges.NodeID, 100)
@@ -179,5 +176,29 @@ func TestANodeThatRestartsIsToldOfANarrowLink(t *testing.T) {
 	<-one.raft
 	if len(told) == 0 {
 		t.Error("the new node was not told")
+	}
+}
+
+// If neither end knows of the jam, the first large message comes only after the election.
+func TestANewLinkThatIsJammedNeedsNoTimeout(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "restart-forgets-a-jammed-link", "waited for a timeout") {
+		return
+	}
+	first, _ := listen(t, nil)
+	second, _ := listen(t, nil)
+	loseLargePackets(t, first.listener)
+	timedOut := make(chan ranges.NodeID, 100)
+	adjust := func(cfg *PeerConfig) {
+		cfg.suspectAfter, cfg.TimedOut = time.Hour, func(n ranges.NodeID) { timedOut <- n }
+	}
+	one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+	two.post(func() { two.Narrow(true) })
+	two.find(one)
+	two.send(numbered(1, make([]byte, 400<<10)))
+	select {
+	case <-one.raft:
+	case <-timedOut:
+		t.Error("the first large message waited for a timeout")
 	}
 }
