@@ -12,3 +12,5 @@ Once it was switched off, `drover recover` gave a key's old value. With the comm
 **Cost.** A drain can end up to a second later after a change of planner.
 
 **Test.** `TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown`. In the tester's script the drain now outlasts 15 restarts, and `recover` gives the new value.
+
+An independent tester drained sound nodes of 0.1.0 and of this version while a range was down, just after killing the planner, with planners of either version. Each drain ended in about 2 s. The test fails without the fix.

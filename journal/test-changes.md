@@ -1293,11 +1293,13 @@ The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new fi
 An independent tester judged both as strict as before. Every earlier sample is kept, and the test failed with its old message when no node told of a jam.
 The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new field set. No independent tester has judged this yet.
 
-## A node whose replica waits for a copy sends vitals
-A node without vitals [now counts as damaged](bug-drain-is-judged-before-vitals.md), so the first case of `TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown` would have passed for that reason alone. It sends empty vitals, and a new case sends none. No second person has judged this yet.
-
 **Verdict** of an independent tester, who did not write it: it is as strict for the bug, in which heartbeats do arrive. It fails if the timeout is not noted, and if the handshake's news is ignored. Every earlier sample is kept.
 One reservation: without the new line it still fails, and the line sets the field itself, so the test does not show that a heartbeat does.
+
+## A node whose replica waits for a copy sends vitals
+A node without vitals [now counts as damaged](bug-drain-is-judged-before-vitals.md), so the first case of `TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown` would have passed for that reason alone. It sends empty vitals, and a new case sends none.
+An independent tester judged it as strict as before. With each of the three conditions taken out in turn, its own case failed, and no other.
+No test of the package failed if garbage was ignored, or if no node ever counted as having sent vitals. `TestASoundNodeIsCalledEmptyOnceItsGarbageIsGone` now does.
 ## `DBSIZE` counts very many ranges
 `TestDBSizeCountsASmallDatabaseInVeryManyRanges` [is no longer expected to fail](bug-dbsize-estimates-a-slow-count.md), and the fake cluster has stretches.
 An independent tester judged it as strict as before. Its keys, delay, budget and assertion are the same, and it fails without the fix. No unit test of that change calls the real `StretchEnd`; real nodes showed that it works.

@@ -138,6 +138,21 @@ func TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown(t *testing.T) {
 	}
 }
 
+func TestASoundNodeIsCalledEmptyOnceItsGarbageIsGone(t *testing.T) {
+	r := newRig(t)
+	r.join(4, "addr4")
+	r.reports[4] = &report.Report{Node: 4, Run: 1, Counts: report.Counts{Garbage: 1}, Vitals: &report.Vitals{}}
+	r.withOldDescriptor()
+	r.pass(5 * time.Second)
+	r.must(r.Drain(t.Context(), api.DrainRequest{Node: 4}))
+	r.pass(time.Minute)
+	r.expectState(4, api.Draining)
+
+	r.reports[4].Counts.Garbage = 0 // The range is still down.
+	r.pass(5 * time.Second)
+	r.expectState(4, api.Removed)
+}
+
 func TestARemovedNodeIsNotForgottenWhileARangeIsDown(t *testing.T) {
 	r := withRemovedNode(t)
 	delete(r.reports, 4)
