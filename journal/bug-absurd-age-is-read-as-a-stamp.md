@@ -11,3 +11,6 @@ Among nodes of 0.2.0, some 1,700 sessions were not forgotten. None of that happe
 **Cost.** None.
 
 **Test.** `TestAnAgeThatHasOverflowedIsNoStamp`. With the fix, the replicas of all three clusters agreed, and every session was forgotten.
+
+Another independent tester repeated the case beside 0.1.0, and sent each node of the three clusters 20,000 more puts, to be forwarded, with ages from all of the 64 bits or within ten years of the overflow.
+The replicas agreed, and so did their sessions' sizes. The test fails with the fix undone.

@@ -51,5 +51,9 @@ So did 1,500 seeds that were changed for the purpose: memory was always short, a
 Another independent tester tried for wrong answers on real nodes. A client repeated 7,152 increments for 270 s, always as new, with stamps from an hour early to 199 years late, across kills, restarts of all nodes, splits and moves. None applied twice or was called moved after it had applied; without stamps, many were.
 A model of every key saw nothing wrong in 440,000 commands under faults and floods of sessions. The tester did find that [an absurd age was read as a stamp](bug-absurd-age-is-read-as-a-stamp.md), and that [a large leader lets stamps fill a small follower](bug-new-sessions-pass-the-memory.md). `recover` and `restore` were read, and not run.
 
+A later one ran them, with a Go client and Redis pipelines that kept incrementing new keys. There were nine recoveries of three to five nodes, some from a survivor that had been stopped or paused for up to 140 s and had missed splits.
+Of 590,000 writes none applied twice or after a refusal, and every one that was sent after `recover` had returned succeeded and was kept. In a tenth run the paused node was found dead, with nothing in its log; two repeats did not show that, and its cause is not known.
+After a restore into a new cluster at the same addresses, Redis clients wrote as usual. The old Go client applied nothing there, and failed with "no replica of the range can be reached". No span was recreated empty in these runs.
+
 An independent tester tried order, availability and bounds. 18 scenarios of `tools/check` passed, among them every overload, and two million pipelined commands kept their order amid splits, kills and pauses.
 Two regressions were found and mended: [a write behind a read was refused](bug-write-behind-a-read-keeps-an-old-guess.md), and [a late reading was dropped](bug-late-clock-reading-is-dropped.md). Half of those scenarios, and those commands, ran with the mends.

@@ -1282,6 +1282,8 @@ An independent tester judged them as strict as before. The first still fails if 
 An independent tester judged the first two as strict. The pusher's test still fails if the caller is let go while its node is dialed. The exemption covers no older request, and the seeds catch each of the three kept bugs.
 The third is weaker for writes without stamps, which old clients and unfinished upgrades still make: with `forward-restarts-age` put back, 6 of 1,500 seeds fail, against 27 if no client stamps. No seed is wholly without stamps. The scripts are as strict as before.
 So `TestUnstamped` now plays the same seeds with no stamp at all, and `.ci/run` runs as many of them as it did before stamps.
+Another independent tester judged that as strict as `TestSeeds` was before stamps. With `forward-restarts-age` put back, 27 of 1,500 seeds fail, against 31 then, and 25 are the same seeds.
+Some runs take another course, as expected now that a chain that gives up on a read draws a new session. Without the bug 1,600 seeds pass. One reservation: `TestDisasters` still has no seed wholly without stamps.
 
 ## Long bounds are mended, and the bounds' test has a second filter
 `TestABadBlockSparesANeighbourWithALongBound` [is no longer expected to fail](bug-bad-block-without-bounds.md), and `TestBlockBoundsHideNoKey` writes both properties.
