@@ -66,6 +66,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bug-recover-cannot-find-an-unknown-survivor.md)
 - [A write that could not apply can end as unknown, and not as refused](bug-refused-write-ends-unknown.md)
 - [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
+- [Leaders that change very often make a sound voter missing (open)](bug-short-leaders-blame-a-voter.md)
 - [Leaders that keep changing hide a voter that does not keep up (open)](bug-short-leaders-hide-a-voter.md)
 - [A very busy range that falls silent holds up its neighbours for a second (open)](bug-silent-range-takes-the-credit.md)
 - [A cluster of busy, small machines does not stay even](bug-slow-machines-never-stay-even.md)

@@ -13,3 +13,6 @@ The system range is left out. Its leader is the planner, and leaves a voter with
 **What is left.** A new planner starts that time again. So the voter stays hidden while the planner changes every few seconds as well. To save the time with the countdowns has not been tried.
 
 **Test.** The script `status_sees_a_voter_across_leaders`. `status_sees_a_voter_across_planners` is expected to fail.
+
+**Independent test.** The first script fails with the fix undone. An independent tester tried 61 idle ranges on real nodes, with rolling and whole restarts, also beside 0.1.0, and 234 moves of a leader in 30 s.
+No voter was blamed for not acknowledging, and `wait` always returned within 4 s. But [a sound voter counts as missing](bug-short-leaders-blame-a-voter.md) while leaders change faster than it answers.

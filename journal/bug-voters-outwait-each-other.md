@@ -10,3 +10,5 @@ It was not staged on real nodes, where it would take a slow disk: a vote waits f
 **Cost.** A candidate that cannot hear is left 4 or 8 s if an earlier one has come to nothing. Such an election still wastes a term or two, which it did not before the limit.
 
 **Test.** The script `late_votes_end_an_election`.
+
+**Independent test.** The script fails with the fix undone. An independent tester read the change, restarted real nodes one by one and all at once, also beside 0.1.0, and found no fault. Slow votes were not staged there.
