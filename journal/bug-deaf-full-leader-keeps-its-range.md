@@ -12,3 +12,6 @@ This one could not, and so it tried again for ever. Nothing else deposed it, sin
 **Cost.** A range with a full leader and a lost follower holds an election if the transfer to the third voter fails, where it used to try again after a second. Reads wait for that election.
 
 **Test.** The script `full_leader_hears_too_little`. `full_leader_stays_without_a_majority` guards the other side.
+
+An independent tester tried a full leader that is deaf, half deaf or mute; one whose only live follower is slow, or far behind on a slow link; and disks that fill amid kills and pauses, also beside 0.1.0. It found no wrong answer, and nothing that the fix made worse. The first script fails without the fix; the bug itself was not reproduced on real processes.
+The e2e tests of full disks, `tools/blockfault full`, `no-majority` and the `disk-*` scenarios of `tools/check` passed, but for the known failures of [`disk-old-image`](bug-copy-of-blocks-votes.md) and [`disk-slow-election`](bug-late-voter-needs-over-five-seconds.md).
