@@ -1293,7 +1293,6 @@ The test of an old table is unchanged in effect, and still expected to fail.
 `TestOneTimeoutNarrowsALinkBothWays` has nodes that send no heartbeats, and a node [tells of a timeout](bug-jammed-link-times-out-twice.md) only if those arrive. One new line notes their arrival. Its faults and assertions are the same, and it still fails without the fix.
 The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new field set.
 An independent tester judged both as strict as before. Every earlier sample is kept, and the test failed with its old message when no node told of a jam.
-The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new field set. No independent tester has judged this yet.
 
 **Verdict** of an independent tester, who did not write it: it is as strict for the bug, in which heartbeats do arrive. It fails if the timeout is not noted, and if the handshake's news is ignored. Every earlier sample is kept.
 One reservation: without the new line it still fails, and the line sets the field itself, so the test does not show that a heartbeat does.
@@ -1310,7 +1309,20 @@ An independent tester judged it as strict as before. Its keys, delay, budget and
 `.ci/run` left out `TestLargeWritersLeaveEveryRangeToALightClient`. It is now `heavy`, with the same load, timing and limit of 5 s, and uses the new `knownbug.ExpectOnAnyMachine`.
 In `.ci/run` a panic, a data race or a node that ends by itself fails it. Any other failure, such as a cluster that does not start or get even, or a run of over two minutes, is listed as `FAILED IN ANOTHER WAY`, and fails nothing.
 That excuses more than `Expect` does, and could hide a real fault in setting up. `TestAnOverloadOfLargeValuesCausesNoCollapse` sets up the same cluster, with fewer clients, and excuses nothing. Run by hand, the test is as strict as before.
-`TestOnAnyMachineOnlyACrashFailsTheBuild` checks each outcome. It was run on four cores, also beside 24 busy loops, but not on 32. No independent tester has judged this yet.
+`TestOnAnyMachineOnlyACrashFailsTheBuild` checks each outcome. It was run on four cores, also beside 24 busy loops, but not on 32.
+
+**Verdict** of an independent check, on a09a35f2: no test is less strict. `Expect` was only cut into functions, and judges as before. The one test that uses the new helper did not run in CI at all, and keeps its load and its limit.
+No cause was found for it to fail CI now and then, other than a real crash, or a node that ends as it starts, which fails any end-to-end test. With CI's variable set, on four cores of a busy machine, it failed as expected in four runs of four, in 21 to 25 s and about 1.3 GB. It was not run on 32 cores.
+The helper's own tests passed 40 runs, and 3 under the race detector. Their only short limit is on a child that sleeps for a minute, so a slow machine gives the same outcome.
+Reservations, by reading: at the limit of two minutes the test is killed before it looks at its nodes, so a crash followed by such a hang is excused, and its directories stay. A node that gets SIGKILL once it runs, as for lack of memory, does not count as crashed, here or in other tests.
+And the test can stop showing its bug with only a line in CI's list to say so. Keep the helper to this test.
 
 ## A restarted node is told of a jam
 `TestANodeThatRestartsIsToldOfANarrowLink` [is no longer expected to fail](bug-restart-forgets-a-jammed-link.md), and is otherwise unchanged. `TestAPeersTimeoutNarrowsALinkAndCallsForNoTrial` only drops an argument that is gone.
+
+**Verdict** of an independent check: the first is stricter, and the second is as strict. The first fails if the handshake leaves out a link that is kept narrow, and passed 500 runs, and 200 under the race detector.
+What is left of the bug has `TestANewLinkThatIsJammedNeedsNoTimeout`, which failed as expected in three runs of three.
+
+## The other changes from ae861368 to e5769bb9: an independent check
+Each that is listed above has a verdict by someone other than its author. Two were also checked here, and those verdicts hold: the 3,200 seeds of `TestUnstamped` that CI plays on 32 cores pass, and each case of `TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown` alone fails without its condition. The rest were not judged again.
+Some edits are not listed above. These were read, and none is less strict: 99a8fc34 takes the mark off `TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers`, 46635e30 gives two kept bugs new context, and e651f9d6 adds samples. b8989717's edit of `codec_test.go`, 92cb13e7, and fbe94bc8's edit of `phpredis_test.go` change only a name or the layout.
