@@ -13,3 +13,4 @@ After `select(1)`, `scan`, `ping` and `select(0)`, a `get` returned `+PONG`, or 
 
 **Independent test.** The test fails with the fix undone. An independent tester added 18 more kinds of call, and `pconnect`, and found no wrong answer in 9,621 sequences.
 But the `OK` of a raw `QUIT` was still taken for a later reply, in 41 of 2,380, by a program that went on using the object. That tester made it an error too: see `TestPhpredisGetsNoOKForAQuitAfterAScan`.
+Another found that this test fails with that undone, and reran the case, with `QUIT`: none of 1,719 sequences had a wrong answer.

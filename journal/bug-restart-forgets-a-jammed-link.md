@@ -20,3 +20,6 @@ The gap is now 3.3 or 3.4 s, as on a sound link, in ten restarts of ten. In two 
 A node could try a new link with a large message while it waits for the election.
 
 **Test.** `TestANodeThatRestartsIsToldOfANarrowLink` and `TestAJamIsHeardOfBeforeTheFirstHeartbeat`. `TestANewLinkThatIsJammedNeedsNoTimeout` is expected to fail. The second tester wrote the fix.
+
+**Independent test.** The first two tests fail with the fix undone. A third tester watched packet sizes on three to five real nodes, through a jam, its mending and restarts. A restart on the jammed link left a gap of 3.4 s.
+Mended links kept small packets across restarts of both ends in turn, and lost them within seconds of the dead node's return. With only one node's links jammed, they did not spread to the others'. No count was wrong, also beside 0.1.0.
