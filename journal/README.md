@@ -28,6 +28,7 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
+- [A node that is cut off lists ranges that serve as unavailable](bug-cut-off-node-lists-sound-ranges.md)
 - [Writers of large values starved a client with small ones](bug-large-writers-starve-a-light-client.md)
 - [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)
 - [An overload that overflows the queues between nodes deposes leaders](bug-full-queues-depose-leaders.md)
