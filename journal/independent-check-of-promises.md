@@ -1,5 +1,39 @@
 # Each promise, before and after the fixes
 
+## The whole check, at `00fb6e0`
+An independent tester, who wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 1061228 and 0.1.0 as the old program. Nothing was run again.
+It took under 14 minutes on 32 cores, with the data in memory, on a machine that was otherwise nearly idle. The checker's own sleeps ended at most 0.15 s late.
+
+**All 93 scenarios ran, and 4 failed. Of the 62 promises 52 held, 10 were broken, and none went unchecked.** It recorded 38.4 million operations. Only `disk-old-image` had a wrong answer or a lost write.
+
+| Failed scenario | What happened | Known issue |
+|---|---|---|
+| `disk-old-image` | Reads of confirmed keys were not linearizable. With all three nodes back, the cluster stayed down, and none of the 96 could be read | [A disk from a snapshot of its blocks votes](bug-copy-of-blocks-votes.md) |
+| `disk-slow-election` | With flushes of 240 and 300 ms on two nodes and the third killed, a range took no write for 6.1 and 6.9 s. With 240 ms and the third's large packets lost it was 8.5 s. **That round had held at `8958266`,** though not at `a68d352` or `ae86136`; the difference was not traced. Both rounds with 200 ms held, with 4.6 and 1.2 s | [An election that needs slow disks](bug-late-voter-needs-over-five-seconds.md) |
+| `net-needed-is-late` | With one node dead and another 1 s late, a range took no write for 6.5 s. Up to 0.7 s it held, with 4.8 s | [An election that needs a late voter](bug-late-voter-needs-over-five-seconds.md) |
+| `moves-needs-snapshots` | A majority that needs five large snapshots was down for 10.4 s | [A majority waits for a snapshot](bug-majority-waits-for-a-snapshot.md) |
+
+The same four failed at `8958266`. `overload-large-values`, which failed at `ae86136`, passed, with no unknown write and a longest gap of 1.5 s. One pass does not close its issues.
+"In part" and "held" mean what they do [below](#the-whole-check-at-a68d352). D34, for one, held here, but [a node that is cut off breaks it](bug-cut-off-node-lists-sound-ranges.md).
+
+| Promises | At `00fb6e0` |
+|---|---|
+| B2, B3, B14, B15, D1, D3, D24, D26 | **broken:** `disk-old-image` |
+| B4, D10 | **broken:** `disk-slow-election`, `moves-needs-snapshots`, `net-needed-is-late` |
+| B1, B5, B6, B7, B8, B9, B11, B12, B13, D2, D5, D6, D7, D9, D11, D12, D13, D14, D15, D16, D17, D18, D19, D20, D21, D23, D25, D27, D28, D29, D30, D32, D33, D34, D35, D39, D40, D41, D47 | held |
+| B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
+
+## Three testers, at `ae86136`
+This is taken from their reports. Each find has its file among [the bugs](README.md#bugs), which says what became of it.
+
+| Part | Runs and finds |
+|---|---|
+| The core | 29 scenarios of `tools/check`, 9.7 million operations: five failed, all known. They were `disk-old-image`, `disk-slow-election` (gaps of 5.5 to 7.2 s), `net-needed-is-late` (5.2 s), `moves-needs-snapshots` (10.3 s) and `overload-large-values` (12.5 s and 32 unknown writes beside other clusters; on idle cores, 5.9 s in one of six more runs). 34 power cuts, and 3 million operations against its own model, gave no new wrong answer |
+| The clients | Eight new bugs: [rueidis caches a read](bug-rueidis-caches-a-read.md); [a refused `SELECT` leaves database 0 in use](bug-refused-select-uses-database-0.md); [older go-redis](bug-old-go-redis-shifts-replies.md) and [phpredis](bug-phpredis-hscan-shifts-replies.md) return other keys' values; [go-redis repeats a pipeline](bug-go-redis-repeats-a-cut-pipeline.md); [`DBSIZE` counts in part](bug-dbsize-counts-in-part.md); [a bad line in `passwords` stops a start](bug-bad-password-line-stops-a-start.md); [two changes of passwords undo each other](bug-password-changes-undo-each-other.md) |
+| The operator's tools | Four new bugs, of which the first two lose a confirmed write: [a needed node is forgotten](bug-needed-node-is-forgotten.md); [the last good copy is deleted](bug-kept-files-go-on-an-old-view.md); [`recover` hides the age of kept files](bug-plan-hides-the-age-of-kept-files.md); [`recover` cannot finish with many long bounds](bug-recovery-job-is-too-large.md) |
+
+The core's runs broke B2, B3, B4, B14, B15, D1, D3, D10, D16, D24 and D26.
+
 ## The whole check, at `8958266`
 An independent tester, who wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 1061023 and 0.1.0 as the old program. Nothing was run again.
 It took under 14 minutes on 32 cores, with the data in memory. **The machine was shared** with other tests, among them the simulator and a run of `chaos`, at a load average of 30 to 70. The checker's own sleeps ended at most 0.24 s late.
