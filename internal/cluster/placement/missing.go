@@ -119,7 +119,8 @@ func (p *Planner) timeUnproven(ri *rangeInfo, verdicts ranges.NodeVerdicts) rang
 		if !was {
 			since = p.now
 		}
-		if ri.unproven[v.Node] = since; p.now.Sub(since) >= unprovenFor {
+		ri.unproven[v.Node] = since
+		if p.now.Sub(since) >= unprovenFor {
 			verdicts[i].Verdict = health.Silent
 		}
 	}
