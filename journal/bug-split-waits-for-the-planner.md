@@ -6,4 +6,4 @@
 
 **Fix.** The command waits for its node, and not for the planner. See [the independent check](independent-check.md).
 
-**Test.** `TestASplitWaitsForItsNodeButNotForThePlanner`.
+**Test.** `TestASplitWaitsForItsNodeButNotForThePlanner`, and on real nodes `TestASplitDoesNotWaitForANewPlannerToWarmUp`, which first showed it.
