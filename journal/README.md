@@ -80,6 +80,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [A link outlived its certificate, and any connection its authority](bug-link-outlives-its-certificate.md)
 - [An absurd age is read as a stamp](bug-absurd-age-is-read-as-a-stamp.md)
 - [A new planner ended a damaged node's drain before it had heard of the damage](bug-drain-is-judged-before-vitals.md)
 - [A drain called a node empty that kept the last copy from before a recovery](bug-drain-ignores-a-fenced-copy.md)

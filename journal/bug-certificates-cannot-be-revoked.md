@@ -2,11 +2,11 @@
 
 **Open.**
 
-**How it shows.** A review found it. A stolen certificate works until it expires. If it is a node's, the links that it has opened for Raft and heartbeats work on after that. Without `--certs`, anyone who reaches a node is trusted as a node.
+**How it shows.** A review found it. A stolen certificate works until it expires, or its authority is replaced. Without `--certs`, anyone who reaches a node is trusted as a node.
 
-**Cause.** There is no list of refused certificates, and a link between nodes is judged only in its handshake.
+**Cause.** There is no list of refused certificates.
 
-**What was tried.** Other connections now [end with their certificate](bug-connection-outlives-its-certificate.md). Links do not, since one missed renewal would then stop every range at the same moment.
-A list of refused serial numbers, checked on open connections as passwords are, was not yet tried.
+**What was tried.** [Connections](bug-connection-outlives-its-certificate.md) and [links](bug-link-outlives-its-certificate.md) now end with their certificate or its authority, so changing the authority disowns one without a restart.
+A list of refused serial numbers would be a new feature, with a file and a command of its own, and was not built.
 
-**Test.** `TestALinkEndsWithItsCertificate` and `TestARevokedCertificateIsRefused`, which are expected to fail. No command revokes one, so the second puts a standard list beside `ca.crt`.
+**Test.** `TestARevokedCertificateIsRefused`, which is expected to fail. No command revokes one, so it puts a standard list beside `ca.crt`.

@@ -7,7 +7,7 @@
 **Fix.** All three ports shake hands through `Account.Secure`, which now closes the socket when the certificate expires.
 
 **Cost.** A timer for each such connection. A client that has renewed its certificate, but kept its old connections, loses them at the old expiry, and must connect again.
-The links that carry Raft and heartbeats are [left alone](bug-certificates-cannot-be-revoked.md).
+The links that carry Raft and heartbeats [followed later](bug-link-outlives-its-certificate.md).
 
 **Test.** `TestAConnectionEndsWithItsCertificate`.
 

@@ -1327,3 +1327,7 @@ What is left of the bug has `TestANewLinkThatIsJammedNeedsNoTimeout`, which fail
 Each that is listed above has a verdict by someone other than its author. Two were also checked here, and those verdicts hold: the 3,200 seeds of `TestUnstamped` that CI plays on 32 cores pass, and each case of `TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown` alone fails without its condition. The rest were not judged again.
 Some edits are not listed above. These were read, and none is less strict: 99a8fc34 takes the mark off `TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers`, 46635e30 gives two kept bugs new context, and e651f9d6 adds samples. b8989717's edit of `codec_test.go`, 92cb13e7, and fbe94bc8's edit of `phpredis_test.go` change only a name or the layout.
 An independent tester judged both as strict as before: no assertion has changed, and the first fails with the fix undone. `TestANewLinkThatIsJammedNeedsNoTimeout` carries the mark for what is still open.
+
+## An added authority is in the file
+`TestAConnectionEndsWithAnIntermediateThatItNeeds` added its root to the keyring's memory alone. Open connections are [now judged by the present `ca.crt`](bug-link-outlives-its-certificate.md), so it writes the root there. Its assertion is unchanged.
+`TestALinkEndsWithItsCertificate` is no longer expected to fail, and is otherwise unchanged.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/rawio"
 )
 
@@ -25,6 +26,7 @@ var errUnprompted = errors.New("the other end changes its TLS keys too often")
 // system call, and by a goroutine that must not wait for the socket.
 type diverter struct {
 	net.Conn
+	certificate *quota.CertificateWatch // Of the other end, if this node has dialed it for anything but a link.
 
 	mu         sync.Mutex
 	on         bool
@@ -35,6 +37,12 @@ type diverter struct {
 
 // NetConn returns the connection beneath, as tls.Conn's does.
 func (d *diverter) NetConn() net.Conn { return d.Conn }
+
+// Close implements net.Conn.
+func (d *diverter) Close() error {
+	d.certificate.Stop()
+	return d.Conn.Close()
+}
 
 // divert turns on and returns the diverter beneath conn, or nil if there is none.
 func divert(conn net.Conn) *diverter {

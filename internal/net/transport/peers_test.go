@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/poll"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A testNode is Peers with a plain event loop. It and its one peer are nodes 1 and 2.
@@ -410,9 +410,6 @@ func TestANodeThatNoDialReachesIsStillHeard(t *testing.T) {
 }
 
 func TestALinkEndsWithItsCertificate(t *testing.T) {
-	if knownbug.Expect(t, "certificates-cannot-be-revoked", "is still open") {
-		return
-	}
 	ca := newAuthority(t)
 	ca.lifetime = 5 * time.Second
 	config := ca.config("n", roleNode)
@@ -422,5 +419,62 @@ func TestALinkEndsWithItsCertificate(t *testing.T) {
 	time.Sleep(time.Until(config.Certificates[0].Leaf.NotAfter) + 2*time.Second)
 	if two.connections() > 0 {
 		t.Error("a node's certificate has expired, and its link is still open")
+	}
+}
+
+// Only one end changes its mind, since an impostor would keep its end open.
+func TestALinkEndsWithItsAuthority(t *testing.T) {
+	for _, judge := range []ranges.NodeID{1, 2} { // The one that has dialed, and the other.
+		t.Run(judge.String(), func(t *testing.T) {
+			t.Parallel()
+			config := newAuthority(t).config("n", roleNode)
+			var disowned atomic.Bool
+			one, two := startPair(t, config, func(cfg *PeerConfig) {
+				cfg.TLS, cfg.suspectAfter = config.Clone(), time.Hour
+				cfg.TLS.VerifyConnection = func(tls.ConnectionState) error {
+					if cfg.Self.Node == judge && disowned.Load() {
+						return errors.New("unknown authority")
+					}
+					return nil
+				}
+			})
+			one.sendUntilHeard(two, 1)
+			one.peerAddr.Store("127.0.0.1:1")
+			two.peerAddr.Store("127.0.0.1:1")
+			disowned.Store(true)
+			for giveUp := time.Now().Add(time.Minute); one.connections()+two.connections() > 0; time.Sleep(10 * time.Millisecond) {
+				if time.Now().After(giveUp) {
+					t.Fatal("the link is still open")
+				}
+			}
+			disowned.Store(false)
+			one.find(two)
+			one.sendUntilHeard(two, 2)
+		})
+	}
+}
+
+func TestWhatANodeHasDialedEndsWithItsAuthority(t *testing.T) {
+	config := newAuthority(t).config("n", roleNode)
+	s, addr := listen(t, config)
+	s.Activate(Services{Self: self})
+	var disowned atomic.Bool
+	dialing := config.Clone()
+	dialing.VerifyConnection = func(tls.ConnectionState) error {
+		if disowned.Load() {
+			return errors.New("unknown authority")
+		}
+		return nil
+	}
+	conn, err := Dialer(nil).DialFrom(t.Context(), 9, addr, dialing, self)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	disowned.Store(true)
+	select {
+	case <-conn.Done():
+	case <-time.After(time.Minute):
+		t.Error("the connection is still open")
 	}
 }
