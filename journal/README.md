@@ -28,7 +28,6 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
-- [A node that is cut off lists ranges that serve as unavailable](bug-cut-off-node-lists-sound-ranges.md)
 - [Writers of large values starved a client with small ones](bug-large-writers-starve-a-light-client.md)
 - [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)
 - [An overload that overflows the queues between nodes deposes leaders](bug-full-queues-depose-leaders.md)
@@ -81,6 +80,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 
 ### Fixed
 - [A link outlived its certificate, and any connection its authority](bug-link-outlives-its-certificate.md)
+- [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bug-cut-off-node-lists-sound-ranges.md)
 - [An absurd age is read as a stamp](bug-absurd-age-is-read-as-a-stamp.md)
 - [A new planner ended a damaged node's drain before it had heard of the damage](bug-drain-is-judged-before-vitals.md)
 - [A drain called a node empty that kept the last copy from before a recovery](bug-drain-ignores-a-fenced-copy.md)

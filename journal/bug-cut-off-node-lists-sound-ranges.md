@@ -1,10 +1,20 @@
-# Asked through a node that is cut off, `drover ranges` lists ranges that serve as unavailable (open)
+# Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable
 
 **How it showed.** An independent tester made one node of three deaf to the others. `drover ranges`, with that node first in `--addr`, listed its ranges as "UNAVAILABLE: no majority", while the other two served them.
-`drover status` says that it has only one node's view, but the list does not.
+`drover status` said that there was no planner, and that it had only one node's view. The list did not.
 
-**Cause.** A node without a planner answers from what the members that it reaches say of themselves. It cannot tell being cut off from the others being down, and the command takes the first answer.
+**Cause.** A node without a planner answers from what the members that it reaches say of themselves. It cannot tell being cut off from the others being down, and the command took the first answer.
 
-**Fix.** None has been tried. To refuse would leave an operator without the list when a majority is really lost. The command should ask its other addresses when an answer comes without a planner, and say so if none has one.
+**Fix.** To refuse would leave an operator without the list when a majority is really lost. So:
+- If a status has no planner, the client asks its other addresses, and stays with a node that has one, or else with the one that reaches the most nodes. It passes over another cluster, and nodes that have missed a recovery.
+  `ranges`, `events`, `moves`, `set` and `upgrade` now ask for the status first, as `wait`, `drain`, `verify`, `backup` and the other changes did. This also works with nodes of 0.1.0.
+- If no address has a planner, those five commands say on standard error that they show one node's view, and that it may be cut off. `status` says so in its own text.
+- A node without a planner marks a range as `unconfirmed` if it finds no leader, and a voter does not answer it. `ranges` prints "UNKNOWN: out of this node's reach" for that, and the dashboard does likewise.
+  The field `unavailable` keeps its text, for the programs that read it. A node of 0.1.0 sets no mark, so there the warning is all.
 
-**Test.** `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff`, which is expected to fail.
+With the planner's node cut off, and then another, `ranges --unavailable` was begun every half second for 12 s. Given all three addresses, it never listed a range. Given that node's alone, it called all four unknown, and none unavailable.
+
+**Cost.** Those five commands make one more call. Without a planner that takes about a second, and up to 2 s more for the other addresses. When two of three nodes are really gone, the list says "UNKNOWN" too, since it looks the same.
+`GET /api/...` and the dashboard still show one node's view.
+
+**Test.** `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` and `TestAClientStaysWithTheNodeThatSeesTheMost`.

@@ -14,7 +14,7 @@ It took under 14 minutes on 32 cores, with the data in memory, on a machine that
 | `moves-needs-snapshots` | A majority that needs five large snapshots was down for 10.4 s | [A majority waits for a snapshot](bug-majority-waits-for-a-snapshot.md) |
 
 The same four failed at `8958266`. `overload-large-values`, which failed at `ae86136`, passed, with no unknown write and a longest gap of 1.5 s. One pass does not close its issues.
-"In part" and "held" mean what they do [below](#the-whole-check-at-a68d352). D34, for one, held here, but [a node that is cut off breaks it](bug-cut-off-node-lists-sound-ranges.md).
+"In part" and "held" mean what they do [below](#the-whole-check-at-a68d352). D34, for one, held here, but [a node that was cut off broke it](bug-cut-off-node-lists-sound-ranges.md) until a later fix.
 
 | Promises | At `00fb6e0` |
 |---|---|

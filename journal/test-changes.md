@@ -1331,3 +1331,5 @@ An independent tester judged both as strict as before: no assertion has changed,
 ## An added authority is in the file
 `TestAConnectionEndsWithAnIntermediateThatItNeeds` added its root to the keyring's memory alone. Open connections are [now judged by the present `ca.crt`](bug-link-outlives-its-certificate.md), so it writes the root there. Its assertion is unchanged.
 `TestALinkEndsWithItsCertificate` is no longer expected to fail, and is otherwise unchanged.
+## A node that is cut off
+`TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` [is no longer expected to fail](bug-cut-off-node-lists-sound-ranges.md). Its loop is unchanged. It now also requires an empty list from all addresses together, and no certainty from that node alone.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -96,6 +97,23 @@ func Ask[T any](ctx context.Context, question func(context.Context) (T, error)) 
 		return question(attempt)
 	})
 }
+
+// askState is Ask for a question that a node also answers if it is cut off. Asking for the status
+// first picks the node that sees the most. If even that one has no planner, the user is told.
+func askState[T any](ctx context.Context, c api.Cluster, question func(context.Context) (T, error)) (answer T, _ error) {
+	status, err := Ask(ctx, c.Status)
+	if err != nil {
+		return answer, err
+	}
+	answer, err = Ask(ctx, question)
+	if err == nil && status.Planner == 0 {
+		fmt.Fprintln(os.Stderr, "drover:", oneNodesView)
+	}
+	return answer, err
+}
+
+const oneNodesView = "no node in --addr reaches a planner, so this is one node's view. If that node is cut off, " +
+	"it may be old, and what it calls down may serve: put the other nodes in --addr before you act on it"
 
 // onceStarted repeats a call for a few seconds, while it finds the cluster unavailable.
 func onceStarted[T any](ctx context.Context, call func() (T, error)) (T, error) {

@@ -62,7 +62,7 @@ func movesCommand() *cobra.Command {
 		Example: "  drover moves\n  drover moves pause\n  drover moves cancel r42",
 		Args:    ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
-		moves, err := Ask(ctx, c.Moves)
+		moves, err := askState(ctx, c, c.Moves)
 		if err != nil {
 			return err
 		}

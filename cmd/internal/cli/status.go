@@ -65,11 +65,14 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	planner := "planned by " + nodeName(s.Planner)
 	if s.Planner == 0 {
-		planner = "no planner"
+		planner = "no planner within reach"
 	}
 	fmt.Fprintf(w, "Cluster  %s, %s\n", s.Cluster, planner)
 	fmt.Fprintf(w, "Version  %s\n", versionSummary(s))
 	fmt.Fprintf(w, "Ranges   %d, %s\n", s.Ranges, health)
+	if s.Planner == 0 {
+		fmt.Fprintf(w, "         Beware: %s\n", oneNodesView)
+	}
 	if s.Unavailable > 0 {
 		fmt.Fprintln(w, "         `drover ranges --unavailable` lists the keys that cannot be served")
 		if s.SystemRange != nil && s.SystemRange.Unavailable != "" {
@@ -167,7 +170,7 @@ func rangesCommand() *cobra.Command {
 		if cmd.Flags().Changed("key") {
 			query.Key = new(api.Key(key))
 		}
-		list, err := Ask(ctx, func(ctx context.Context) ([]api.Range, error) { return c.Ranges(ctx, query) })
+		list, err := askState(ctx, c, func(ctx context.Context) ([]api.Range, error) { return c.Ranges(ctx, query) })
 		if err != nil {
 			return err
 		}
@@ -193,6 +196,9 @@ func reportedSize(bytes int64, inOutage bool) string {
 }
 
 func leaderName(r api.Range) string {
+	if r.Unconfirmed {
+		return "UNKNOWN: out of this node's reach"
+	}
 	if r.Unavailable != "" {
 		return "UNAVAILABLE: " + r.Unavailable
 	}
@@ -229,7 +235,7 @@ func eventsCommand() *cobra.Command {
 			}
 			query.Node = ids[0]
 		}
-		events, err := Ask(ctx, func(ctx context.Context) ([]api.Event, error) { return c.Events(ctx, query) })
+		events, err := askState(ctx, c, func(ctx context.Context) ([]api.Event, error) { return c.Events(ctx, query) })
 		if err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ after each. The cluster keeps its old version, and any node can go back, until y
 run "drover upgrade finish".`,
 		Args: ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
-		u, err := Ask(ctx, c.Upgrade)
+		u, err := askState(ctx, c, c.Upgrade)
 		if err != nil {
 			return err
 		}

@@ -70,8 +70,13 @@ func (c *Client) Init(ctx context.Context) (InitResult, error) {
 	return post[InitResult](ctx, c, "init", struct{}{})
 }
 
+// Status also picks the node that later calls go to, if the one that answers has no planner.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	return get[Status](ctx, c, "status", nil)
+	s, err := get[Status](ctx, c, "status", nil)
+	if err == nil && s.Planner == 0 {
+		s = c.widestView(ctx, s)
+	}
+	return s, err
 }
 
 func (c *Client) Ranges(ctx context.Context, q RangeQuery) ([]Range, error) {

@@ -35,7 +35,7 @@ type Status struct {
 	UnderReplicated int `json:"under_replicated"` // Fewer than three voters that keep up.
 	Waiting         int `json:"waiting"`          // Replicas on live nodes that have lost their data, and wait for a copy.
 
-	Planner     ranges.NodeID `json:"planner"` // Zero when there is none.
+	Planner     ranges.NodeID `json:"planner"` // Zero when the node that answers reaches none.
 	SystemRange *Range        `json:"system_range,omitempty"`
 	Moves       MoveCounts    `json:"moves"`
 	Nodes       []Node        `json:"nodes"` // By ID.
@@ -191,6 +191,9 @@ type Range struct {
 	Replicas   []Replica         `json:"replicas"`
 	// Unavailable says why the range cannot serve; empty if it can.
 	Unavailable string `json:"unavailable,omitempty"`
+	// Unconfirmed says that Unavailable is only the view of a node that reaches no planner, and
+	// not all of the range's voters. If it is that node which is cut off, the range may serve.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // A Replica is one copy of a range.

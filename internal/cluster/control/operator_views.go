@@ -30,13 +30,18 @@ func (o *Operator) Status(ctx context.Context) (api.Status, error) {
 
 // Ranges implements api.Cluster.
 func (o *Operator) Ranges(ctx context.Context, q api.RangeQuery) ([]api.Range, error) {
-	reports, err := o.listRanges(ctx, q)
+	reports, err := o.plannersRanges(ctx, q)
+	alone := errors.Is(err, errNoPlanner)
+	if alone {
+		reports, err = o.ownRanges(ctx, q)
+	}
 	if err != nil {
 		return nil, err
 	}
 	list := make([]api.Range, len(reports))
 	for i, r := range reports {
 		list[i] = api.RangeOf(r)
+		list[i].Unconfirmed = alone && mayServeUnseen(r)
 		if i > 0 && (list[i-1].End == "" || list[i-1].End > list[i].Start) {
 			list[i-1].End = list[i].Start // Its report is older than the split.
 		}
@@ -65,11 +70,16 @@ func (o *Operator) addGaps(ctx context.Context, q api.RangeQuery, list []api.Ran
 }
 
 func (o *Operator) listRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Report, error) {
+	reports, err := o.plannersRanges(ctx, q)
+	if errors.Is(err, errNoPlanner) {
+		return o.ownRanges(ctx, q)
+	}
+	return reports, err
+}
+
+func (o *Operator) plannersRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Report, error) {
 	for began := time.Now(); ; clock.Sleep(ctx, 2*pollInterval) {
 		reports, err := onPlanner(ctx, o.agent, callRanges, q)
-		if errors.Is(err, errNoPlanner) {
-			return o.ownRanges(ctx, q)
-		}
 		switch {
 		case err != nil:
 			return nil, err

@@ -73,7 +73,7 @@ async function lookUp(key) {
     if (!r) throw new Error('no range has been reported for this key yet');
     shown = [
       el('p', el('code', keyText(key)), ' is in ', el('b', 'r' + r.id), `, from ${spanText(r)}, on `, replicaList(r), '. ',
-        r.unavailable ? el('span.bad-text', `It is unavailable: ${r.unavailable}. `) : '',
+        r.unavailable ? el('span.bad-text', r.unconfirmed ? 'It is out of this node\'s reach. ' : `It is unavailable: ${r.unavailable}. `) : '',
         el('span.muted', r.bytes ? `${bytes(r.bytes)}, ${count(r.writes_per_s)} writes/s, ${count(r.reads_per_s)} reads/s.` : '')),
       await get(`events?range=${r.id}&limit=5`).then(eventTable, error => el('p.muted', `No history: ${error.message}`)),
     ];

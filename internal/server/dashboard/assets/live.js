@@ -65,7 +65,7 @@ function showStatus(status) {
   feeds.heat.everyMs = 3000 + status.ranges / 5;
   feeds.unavailable.everyMs = 1000 + status.ranges / 10;
   const upgrading = status.nodes.some(n => n.state !== 'removed' && n.version !== status.version);
-  $('cluster').textContent = `cluster ${status.cluster}, version ${status.version}${upgrading ? ' (an upgrade is unfinished)' : ''}, ${status.planner ? 'planned by ' + nodeName(status.planner) : 'no planner'}`;
+  $('cluster').textContent = `cluster ${status.cluster}, version ${status.version}${upgrading ? ' (an upgrade is unfinished)' : ''}, ${status.planner ? 'planned by ' + nodeName(status.planner) : 'no planner within reach'}`;
   showFigures(status, isOld(feeds.timeline) ? null : feeds.timeline.data?.at(-1));
   showProgress(status);
   showShares(status);
@@ -74,7 +74,7 @@ function showStatus(status) {
 
 function showUnavailable(list) {
   const status = feeds.status.data, system = status?.system_range;
-  const row = (r, keys) => ['r' + r.id, keys, el('span.bad-text', r.unavailable), replicaList(r)];
+  const row = (r, keys) => ['r' + r.id, keys, el('span.bad-text', r.unconfirmed ? 'unknown: out of this node\'s reach' : r.unavailable), replicaList(r)];
   const rows = (list ?? []).map(r => row(r, el('code', spanText(r))));
   if (system?.unavailable) rows.unshift(row(system, 'The system range, which holds no keys of yours'));
   $('outage').hidden = !rows.length;
@@ -140,7 +140,7 @@ function showTimeline(samples) {
   const only = points.at(-1)?.node;
   for (const scope of document.querySelectorAll('.scope')) {
     scope.className = only ? 'warn-text scope' : 'muted scope';
-    scope.textContent = only ? `at ${nodeName(only)} alone, since there is no planner` : 'at the nodes';
+    scope.textContent = only ? `at ${nodeName(only)} alone, since there is no planner within reach` : 'at the nodes';
   }
   if (feeds.status.data) showFigures(feeds.status.data, points.at(-1));
 }

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// othersTimeout is how long the other addresses have to give a better status. One with a planner
+// answers at once, and one without takes a second to find which nodes are silent.
+const othersTimeout = 2 * time.Second
+
+// widestView takes the status of a node that has no planner, and so may be cut off. It asks the
+// other addresses, returns the status that shows the most, and stays with the node that gave it.
+func (c *Client) widestView(ctx context.Context, best Status) Status {
+	ctx, cancel := context.WithTimeout(ctx, othersTimeout)
+	defer cancel()
+	type view struct {
+		at     int
+		status Status
+	}
+	asked, views := int(c.current.Load()), make(chan view, len(c.addrs))
+	for at, addr := range c.addrs {
+		go func() {
+			v := view{at: at}
+			if at != asked && c.callWhileAlive(ctx, http.MethodGet, addr, "status", nil, &v.status) != nil {
+				v.status = Status{}
+			}
+			views <- v
+		}()
+	}
+	for range c.addrs {
+		if v := <-views; v.status.showsMoreThan(best) {
+			best = v.status
+			c.current.Store(int32(v.at))
+		}
+		if best.Planner != 0 {
+			break
+		}
+	}
+	return best
+}
+
+// showsMoreThan compares s with a status that has no planner. Nodes that have missed a recovery may have one of their own.
+func (s Status) showsMoreThan(other Status) bool {
+	if s.Cluster != other.Cluster || len(s.Recoveries) < len(other.Recoveries) {
+		return false
+	}
+	return s.Planner != 0 || s.nodesUp() > other.nodesUp()
+}
+
+func (s Status) nodesUp() (up int) {
+	for _, n := range s.Nodes {
+		if n.State == Live || n.State == Draining {
+			up++
+		}
+	}
+	return up
+}
