@@ -55,7 +55,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A Redis library's own resend can apply a write twice](bug-library-resends-a-write.md)
 - [An old client's first write in doubt waits at a follower that has restarted](bug-retry-waits-at-a-restarted-follower.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
-- [A node that restarts on a needed link that loses large packets silences its ranges for up to 7.5 s, unless its peer knows of the fault](bug-restart-forgets-a-jammed-link.md)
+- [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bug-restart-forgets-a-jammed-link.md)
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)

@@ -1,4 +1,4 @@
-# A node that restarts on a needed link that loses large packets silences its ranges for up to 7.5 s, unless its peer knows of the fault (open)
+# A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)
 
 **How it showed.** An independent tester of [the fix for such a link](bug-jammed-link-times-out-twice.md) had one real node of three dead, and the link between the others dropping packets of over 1,400 bytes, under writes of 3 KB.
 Once writes flowed again, one of the two was killed and started at once. The longest gap was 7.4 or 7.5 s in eight runs of eight, where 5 s is promised. On a sound link it was 3.4 s. No count was wrong, and the replicas agreed.
@@ -16,10 +16,18 @@ The gap is now 3.3 or 3.4 s, as on a sound link, in ten restarts of ten. In two 
 
 **Cost.** A link that was mended while some node is still in trouble keeps its small packets across a restart of one end, which used to end them in that direction. They end with the trouble, as before. No format changes.
 
-**What is open.** If both nodes restart, or the jam begins while one is down, neither knows. The gap is then 7.3 or 7.4 s in four runs of four, and was 8.1 to 9.1 s before stamps and the fix for two timeouts. Nothing was tried.
-A node could try a new link with a large message while it waits for the election.
+**If neither knows.** That is so if both nodes restart, or the jam begins while one is down. The gap was then 7.3 to 7.8 s, and 8.1 to 9.1 s before stamps and the fix for two timeouts.
+Now a connection that is made while some node is in trouble begins with small packets, for 10 s or 8 MiB. So the ranges serve after their election, and meet the timeout later, as they would a new jam.
+That is a second gap. The longer of the two was 4.1 or 4.2 s in every run on real nodes, with both restarted, and with the jam begun while one was down.
 
-**Test.** `TestANodeThatRestartsIsToldOfANarrowLink` and `TestAJamIsHeardOfBeforeTheFirstHeartbeat`. `TestANewLinkThatIsJammedNeedsNoTimeout` is expected to fail. The second tester wrote the fix.
+It costs a system call for each KiB of those, on sound links too. No format changes.
+
+**What is open.** If over 8 MiB must cross the link before a range answers, as when the node has much to catch up on, the timeout still follows the election.
+The fix was first tried without that limit. A needed voter on a sound link then took 7.8 and 8.6 s to catch up on 200 MiB, in place of 5.4 s, which is the commoner case. With the limit it took 5.3 and 6.0 s, against 5.6 and 5.9 s.
+A large message on another connection could tell the two apart. That has not been tried.
+
+**Test.** `TestANodeThatRestartsIsToldOfANarrowLink` and `TestAJamIsHeardOfBeforeTheFirstHeartbeat`. The second tester wrote their fix.
+For nodes that do not know, `TestANewLinkThatIsJammedNeedsNoTimeout` and `TestANewLinkKeepsToSmallPacketsOnlyAtFirst`. `TestALongCatchUpOnANewJammedLinkNeedsNoTimeout` is expected to fail.
 
 **Independent test.** The first two tests fail with the fix undone. A third tester watched packet sizes on three to five real nodes, through a jam, its mending and restarts. A restart on the jammed link left a gap of 3.4 s.
 Mended links kept small packets across restarts of both ends in turn, and lost them within seconds of the dead node's return. With only one node's links jammed, they did not spread to the others'. No count was wrong, also beside 0.1.0.

@@ -1318,6 +1318,8 @@ Reservations, by reading: at the limit of two minutes the test is killed before 
 And the test can stop showing its bug with only a line in CI's list to say so. Keep the helper to this test.
 
 ## A restarted node is told of a jam
+`TestANewLinkThatIsJammedNeedsNoTimeout` [has lost its mark](bug-restart-forgets-a-jammed-link.md), which `TestALongCatchUpOnANewJammedLinkNeedsNoTimeout` now has. It calls `Needed` in place of `Narrow`, as a node does that knows of no jam. Its assertion is the same.
+
 `TestANodeThatRestartsIsToldOfANarrowLink` [is no longer expected to fail](bug-restart-forgets-a-jammed-link.md), and is otherwise unchanged. `TestAPeersTimeoutNarrowsALinkAndCallsForNoTrial` only drops an argument that is gone.
 
 **Verdict** of an independent check: the first is stricter, and the second is as strict. The first fails if the handshake leaves out a link that is kept narrow, and passed 500 runs, and 200 under the race detector.

@@ -73,9 +73,13 @@ func (t *Tracker) Jammed(now clock.Time) { t.jammedUntil = now.Add(jamLasts) }
 // node awaits a trial, since a range may need its longer log. They also should if a link has jammed, for as long as some
 // peer is in trouble: a range may need that link, and no leader is ignored where not even votes pass. Call it with each Tick.
 func (t *Tracker) Narrow(now clock.Time) bool {
-	t.needsJammed = (t.needsJammed || now < t.jammedUntil) &&
-		slices.ContainsFunc(t.order, func(p *Peer) bool { return p.shared > 0 && p.Trouble() != health.OK })
+	t.needsJammed = (t.needsJammed || now < t.jammedUntil) && t.Troubled()
 	return t.untried || t.needsJammed
+}
+
+// Troubled reports whether some peer that shares a range is in trouble, so that the range may need the links to all its others.
+func (t *Tracker) Troubled() bool {
+	return slices.ContainsFunc(t.order, func(p *Peer) bool { return p.shared > 0 && p.Trouble() != health.OK })
 }
 
 // Passed takes the answer to the trial that left at sent.

@@ -197,7 +197,7 @@ func (m *member) Send(to ranges.NodeID, msg *wire.Message) {
 	*inbox = msg.Append(*inbox)
 }
 
-func (*member) Narrow(bool) {}
+func (*member) Narrow(_, _ bool) {}
 
 func (m *member) Unsent(to ranges.NodeID) int { return m.trio.unsent[to] }
 

@@ -56,7 +56,7 @@ func (l *lone) Now() clock.Time                 { return l.now }
 func (*lone) Notify(replica.Event)              {}
 func (*lone) Send(ranges.NodeID, *wire.Message) {}
 
-func (*lone) Narrow(bool) {}
+func (*lone) Narrow(_, _ bool) {}
 
 func (*lone) Spread(tasks, _ int, do func(int)) {
 	for task := range tasks {

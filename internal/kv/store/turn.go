@@ -48,7 +48,7 @@ func (s *Store) Turn() clock.Time {
 	next = min(next, s.tickBacklogs(now))
 	s.watchSessions()
 	s.node.Peers.Try(now, s.node.Settings.ClusterVersion >= version.V0_2, s.sendTrial)
-	s.env.Narrow(s.node.Peers.Narrow(now))
+	s.env.Narrow(s.node.Peers.Narrow(now), s.node.Peers.Troubled())
 	s.flushOutbox()
 	own := wire.Heartbeat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
 	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.OverSessionBudget, s.node.Resigning

@@ -182,6 +182,66 @@ func TestANodeThatRestartsIsToldOfANarrowLink(t *testing.T) {
 // If neither end knows of the jam, the first large message comes only after the election.
 func TestANewLinkThatIsJammedNeedsNoTimeout(t *testing.T) {
 	t.Parallel()
+	first, _ := listen(t, nil)
+	second, _ := listen(t, nil)
+	loseLargePackets(t, first.listener)
+	timedOut := make(chan ranges.NodeID, 100)
+	adjust := func(cfg *PeerConfig) {
+		cfg.suspectAfter, cfg.TimedOut = time.Hour, func(n ranges.NodeID) { timedOut <- n }
+	}
+	one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+	two.post(func() { two.Needed(true) })
+	two.find(one)
+	two.send(numbered(1, make([]byte, 400<<10)))
+	select {
+	case <-one.raft:
+	case <-timedOut:
+		t.Error("the first large message waited for a timeout")
+	}
+}
+
+// Small packets are dear, so a link that has not timed out gets them only while it is both new and needed.
+func TestANewLinkKeepsToSmallPacketsOnlyAtFirst(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*Peers){
+		"old":        func(p *Peers) { p.link(linkID{1, wire.LaneRaft}).sender().since = clock.Now().Add(-waryFor) },
+		"not needed": func(p *Peers) { p.Needed(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, _ := listen(t, nil)
+			second, _ := listen(t, nil)
+			loseLargePackets(t, first.listener)
+			timedOut := make(chan ranges.NodeID, 100)
+			adjust := func(cfg *PeerConfig) {
+				cfg.suspectAfter, cfg.TimedOut = time.Hour, func(n ranges.NodeID) { timedOut <- n }
+			}
+			one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+			arrives := func() bool {
+				two.send(numbered(1, make([]byte, 8<<10)))
+				select {
+				case <-one.raft:
+					return true
+				case <-timedOut:
+					return false
+				}
+			}
+			two.post(func() { two.Needed(true) })
+			two.find(one)
+			if !arrives() {
+				t.Fatal("the first large message waited for a timeout")
+			}
+			two.post(func() { end(two.Peers) })
+			if arrives() {
+				t.Error("the link keeps to small packets")
+			}
+		})
+	}
+}
+
+// A voter that has much to catch up on is sent it in large packets, although nothing is known of the path.
+func TestALongCatchUpOnANewJammedLinkNeedsNoTimeout(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expect(t, "restart-forgets-a-jammed-link", "waited for a timeout") {
 		return
 	}
@@ -193,12 +253,14 @@ func TestANewLinkThatIsJammedNeedsNoTimeout(t *testing.T) {
 		cfg.suspectAfter, cfg.TimedOut = time.Hour, func(n ranges.NodeID) { timedOut <- n }
 	}
 	one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
-	two.post(func() { two.Narrow(true) })
+	two.post(func() { two.Needed(true) })
 	two.find(one)
-	two.send(numbered(1, make([]byte, 400<<10)))
-	select {
-	case <-one.raft:
-	case <-timedOut:
-		t.Error("the first large message waited for a timeout")
+	for range 32 {
+		two.send(numbered(1, make([]byte, 400<<10)))
+		select {
+		case <-one.raft:
+		case <-timedOut:
+			t.Fatal("the backlog waited for a timeout")
+		}
 	}
 }

@@ -72,7 +72,7 @@ func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 func (p *process) Unsent(ranges.NodeID) int { return 0 }
 
 // Narrow implements store.Env.
-func (p *process) Narrow(narrow bool) { p.narrow = narrow }
+func (p *process) Narrow(narrow, _ bool) { p.narrow = narrow }
 
 func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 	c, encoded := n.c, m.Append(nil)
