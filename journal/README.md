@@ -52,6 +52,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
 - [After a refused `TxPipeline`, older go-redis returns the values of other keys (open)](bug-old-go-redis-shifts-replies.md)
+- [go-redis with `FullDuplex` sends a refused command again behind later ones of its key](bug-go-redis-reorders-a-stream.md)
 - [A Redis library's own resend can apply a write twice](bug-library-resends-a-write.md)
 - [An old client's first write in doubt waits at a follower that has restarted](bug-retry-waits-at-a-restarted-follower.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)

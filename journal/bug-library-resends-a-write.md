@@ -9,5 +9,4 @@ go-redis 9 also sends a whole pipeline again whose first command is refused. [Th
 
 **Test.** `TestAWriteThatGoRedisSendsAgainAppliesOnce`, which is expected to fail.
 
-**A resend can also reorder writes.** An independent tester paused two of three nodes under go-redis 9.24.1's `AsyncAutoPipeline`. With `FullDuplex`, which is not its default, the library sends a command that got `TRYAGAIN` again on another connection, as its own documents warn.
-Up to 1,682 of 27,035 `APPEND`s applied behind later ones, and none twice. With the default options, or with `MaxRetries: -1`, none did. The bare `TRYAGAIN` for every write might stop it, at the cost of all that library's retries. That was not tried.
+A resend can also [reorder writes](bug-go-redis-reorders-a-stream.md).

@@ -9,6 +9,9 @@ import (
 
 // go-redis acts on the first reply of a pipeline alone. If that is an ordinary TRYAGAIN it sends all of the pipeline again,
 // so the node must first know that no write follows. See journal/bug-go-redis-repeats-a-pipeline.md.
+//
+// With FullDuplex it streams commands, and sends each refused one again on another connection, where
+// those that it has yet to send can pass it. See journal/bug-go-redis-reorders-a-stream.md.
 
 // mayBeCut reports whether the latest read may have ended within a pipeline of go-redis, as at the end of a buffer or a TLS record.
 func (c *conn) mayBeCut() bool { return c.goRedis && c.backlog }
@@ -37,9 +40,9 @@ func (p *pipeline) listened(more bool) {
 	}
 }
 
-// mayWriteBehind reports whether a write has been read behind c, or may be among what is still to be read.
+// mayWriteBehind reports whether a write has been read behind c, or may be among what is still to be read, or to be streamed.
 func (p *pipeline) mayWriteBehind(c *command) bool {
-	return p.lastWrite > c.place || p.last.ahead || p.last != c && (p.full() || p.last.cut && p.listening == 0)
+	return p.streams || p.lastWrite > c.place || p.last.ahead || p.last != c && (p.full() || p.last.cut && p.listening == 0)
 }
 
 // holdsBack reports whether the reply to c, which is first and has finished, must wait for the reader.
