@@ -80,6 +80,9 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [An idle range could keep a session for a whole retention after it was due](bug-idle-range-keeps-a-session-twice-over.md)
+- [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bug-put-off-snapshot-waits-to-be-asked.md)
+- [A move's target took the term from a voter whose election was slow, and was faulty too](bug-moves-target-takes-a-voters-term.md)
 - [A link outlived its certificate, and any connection its authority](bug-link-outlives-its-certificate.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bug-cut-off-node-lists-sound-ranges.md)
 - [An absurd age is read as a stamp](bug-absurd-age-is-read-as-a-stamp.md)

@@ -16,7 +16,9 @@ At `c240fc64`, 3,000 new disasters passed, and one of 20,000 new seeds failed, a
 
 **The first of these two is mended,** as far as a script repeats it: its voters [waited for as long as the candidate kept asking](bug-voters-wait-for-a-deaf-candidate.md).
 
-**The second is not.** Two faulty leaders in a row cost at least 2 s each, and a slow election does the rest. No fix was tried. A node cannot know that its appends are lost before it has led,
-and to give a new leader less than 2 s would also depose sound ones whose followers are late.
+**The second is mended in part:** the move's target [no longer takes the term](bug-moves-target-takes-a-voters-term.md) from a voter that stands. It still wins if that voter's disk takes over 400 ms to record its candidacy, since the voter asks for no vote until then.
+Two faulty leaders in a row cost at least 2 s each. A node cannot know that its appends are lost before it has led, and to give a new leader less than 2 s would also depose sound ones whose followers are late.
 
-**Test.** The script `mute_node_succeeds_a_clogged_leader`, which is expected to fail, is modeled on 71016306. The untraced seeds have none: a seed shows its failure only at its own commit.
+**Another search,** from seed 91000001 at `5e5ccad4`, found [91007109](bug-put-off-snapshot-waits-to-be-asked.md), which is mended.
+
+**Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.

@@ -1318,8 +1318,6 @@ Reservations, by reading: at the limit of two minutes the test is killed before 
 And the test can stop showing its bug with only a line in CI's list to say so. Keep the helper to this test.
 
 ## A restarted node is told of a jam
-`TestANewLinkThatIsJammedNeedsNoTimeout` [has lost its mark](bug-restart-forgets-a-jammed-link.md), which `TestALongCatchUpOnANewJammedLinkNeedsNoTimeout` now has. It calls `Needed` in place of `Narrow`, as a node does that knows of no jam. Its assertion is the same.
-
 `TestANodeThatRestartsIsToldOfANarrowLink` [is no longer expected to fail](bug-restart-forgets-a-jammed-link.md), and is otherwise unchanged. `TestAPeersTimeoutNarrowsALinkAndCallsForNoTrial` only drops an argument that is gone.
 
 **Verdict** of an independent check: the first is stricter, and the second is as strict. The first fails if the handshake leaves out a link that is kept narrow, and passed 500 runs, and 200 under the race detector.
@@ -1335,3 +1333,9 @@ An independent tester judged both as strict as before: no assertion has changed,
 `TestALinkEndsWithItsCertificate` is no longer expected to fail, and is otherwise unchanged.
 ## A node that is cut off
 `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` [is no longer expected to fail](bug-cut-off-node-lists-sound-ranges.md). Its loop is unchanged. It now also requires an empty list from all addresses together, and no certainty from that node alone.
+
+## A new link that is jammed, and two faulty leaders
+`TestANewLinkThatIsJammedNeedsNoTimeout` [has lost its mark](bug-restart-forgets-a-jammed-link.md), which `TestALongCatchUpOnANewJammedLinkNeedsNoTimeout` now has. It calls `Needed` in place of `Narrow`, as a node does that knows of no jam. Its assertion is the same.
+
+The script `mute_node_succeeds_a_clogged_leader` [has lost its mark](bug-moves-target-takes-a-voters-term.md), and its commands are unchanged. `mute_node_overtakes_a_slower_voter` has the mark now.
+The kept bug `whole-seeded-before-parts` has new context, and undoes the same condition.

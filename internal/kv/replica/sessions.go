@@ -126,6 +126,7 @@ func (r *Replica) noteClocked() {
 
 // forgetIfIdle has a range that takes no writes drop all its sessions, by one empty batch
 // once the newest is due. One whose stamp is far ahead takes another. A range that takes writes forgets as it applies them.
+// The batch comes no sooner than a quarter of the retention after the last entry, or it might not look for sessions to forget.
 //
 // It comes after the leader's other duties. While those have an earlier alarm, it sets none.
 func (r *Replica) forgetIfIdle() {
@@ -133,7 +134,7 @@ func (r *Replica) forgetIfIdle() {
 		return
 	}
 	retention := r.retention()
-	if ahead := min(r.state.LastUse()-r.state.Clock(), retention/4); r.due(r.clockedAt.Add(clock.AtMost(retention + ahead))) {
+	if ahead := min(max(r.state.NewestUse()-r.state.Clock(), -3*retention/4), retention/4); r.due(r.clockedAt.Add(clock.AtMost(retention + ahead))) {
 		r.proposeClockEntry()
 	}
 }

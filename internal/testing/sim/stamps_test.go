@@ -82,3 +82,20 @@ func TestAStampCannotKeepASessionForEver(t *testing.T) {
 	}, wire.Forgotten)
 	s.run("settle")
 }
+
+// The first entry that would forget the session comes a little too soon. The next must not take a whole retention more.
+func TestASessionWhoseStampIsAheadIsForgottenWhenDue(t *testing.T) {
+	p := plainProfile(3)
+	p.stamps = true
+	s := newScript(t, p)
+	s.run("put x one")
+	req := s.operations[len(s.operations)-1].req
+	req.ID.Session++
+	req.Stamp, req.Deadline = req.Stamp+30*time.Second, clock.Never
+	n := s.node(1).process
+	n.post(0, func() {
+		n.store.Submit(&req, func(wire.Response) {})
+		n.turnIn(0)
+	})
+	s.expectOutput("wait 95s\nsessions n1\nwait 15s\nsessions n1", "n1 keeps 80 bytes of sessions\nn1 keeps 0 bytes of sessions\n")
+}

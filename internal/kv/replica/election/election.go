@@ -135,9 +135,15 @@ func (s *Schedule) Defer(v View) {
 
 // RivalStands notes that another replica has won its pre-votes. A leader that was ignored leaves it
 // time: it has the longest log, and would take the term from a rival whose votes are slow to come.
-func (s *Schedule) RivalStands(v View) {
+//
+// So would a replica that is changing places, which must come after the voters that stay: see delay.
+// It backs such a rival, even if its own log is longer and it has to refuse its vote.
+func (s *Schedule) RivalStands(v View, rival ranges.Replica) {
 	if s.wasIgnored && s.madeWay == v.Self {
 		s.at, s.slotted = max(s.at, v.Now.Add(patience)), false
+	}
+	if self, _ := v.Desc.Replica(v.Self); self.Role != ranges.Voter && rival.Role == ranges.Voter {
+		s.Voted(v, rival.ID)
 	}
 }
 
