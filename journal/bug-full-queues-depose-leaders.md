@@ -17,7 +17,9 @@ So the leader takes both followers for ones that ignore it, and makes way in all
 | As long as the answer was late, unless probes are prompt | 9, or 10 with a limit of 5 s | Not examined |
 | Three times as long, unless probes are prompt | 3 | A leader whose appends are lost 6 s after an overload, among slow disks, keeps a write waiting for over 5 s |
 | Three times as long, if the last probe to come back had queued for a second | 6 | A leader whose connections jam in an overload keeps a write waiting for 8 s instead of 4 |
+| As that, but only while the follower has answered an append, a Raft heartbeat or a probe in the last 2 s | 15 | None in the two scripts below, but the script for this bug still fails |
 
+In five of the seven runs of the last attempt that were traced, neither follower had answered anything for 2 s when the leader made way. In the other two the overload had ended.
 To the leader, queues that drop its appends look like connections that have jammed, and it must make way for those within 5 s. A fix needs the followers to say in their heartbeats whether they are working through its messages.
 
 **Also seen.** In one run the deposed leader won again, while its appends of the old term were still arriving. Each answer to those put off the Raft heartbeat that would have restarted the follower, so it made way again after 2 s.
