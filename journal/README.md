@@ -67,8 +67,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bug-recover-cannot-find-an-unknown-survivor.md)
 - [A write that could not apply can end as unknown, and not as refused](bug-refused-write-ends-unknown.md)
 - [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
-- [Leaders that change very often make a sound voter missing (open)](bug-short-leaders-blame-a-voter.md)
-- [Leaders that keep changing hide a voter that does not keep up (open)](bug-short-leaders-hide-a-voter.md)
 - [A very busy range that falls silent holds up its neighbours for a second (open)](bug-silent-range-takes-the-credit.md)
 - [A cluster of busy, small machines does not stay even](bug-slow-machines-never-stay-even.md)
 - [A sound store can be set aside behind a leader that runs 0.1.0](bug-sound-store-behind-an-old-leader.md)
@@ -85,6 +83,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A move's target took the term from a voter whose election was slow, and was faulty too](bug-moves-target-takes-a-voters-term.md)
 - [A link outlived its certificate, and any connection its authority](bug-link-outlives-its-certificate.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bug-cut-off-node-lists-sound-ranges.md)
+- [Leaders that change very often make a sound voter missing](bug-short-leaders-blame-a-voter.md)
+- [Leaders that keep changing hide a voter that does not keep up](bug-short-leaders-hide-a-voter.md)
 - [An absurd age is read as a stamp](bug-absurd-age-is-read-as-a-stamp.md)
 - [A new planner ended a damaged node's drain before it had heard of the damage](bug-drain-is-judged-before-vitals.md)
 - [A drain called a node empty that kept the last copy from before a recovery](bug-drain-ignores-a-fenced-copy.md)

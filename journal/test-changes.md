@@ -1339,3 +1339,5 @@ An independent tester judged both as strict as before: no assertion has changed,
 
 The script `mute_node_succeeds_a_clogged_leader` [has lost its mark](bug-moves-target-takes-a-voters-term.md), and its commands are unchanged. `mute_node_overtakes_a_slower_voter` has the mark now.
 The kept bug `whole-seeded-before-parts` has new context, and undoes the same condition.
+## Voters under short leaders
+`status_sees_a_voter_across_planners` and `status_spares_a_late_voter_across_leaders` are no longer expected to fail ([one](bug-short-leaders-hide-a-voter.md), [the other](bug-short-leaders-blame-a-voter.md)), and are otherwise unchanged.

@@ -142,6 +142,10 @@ type countdown struct {
 	Suspect time.Duration `json:",omitempty"` // How long it has been silent or unable to replicate.
 	Missing time.Duration `json:",omitempty"` // How long some of its voters have been missing.
 	Gone    time.Duration `json:",omitempty"` // How long it has been both removed and dead.
+
+	// How long its voter of one range has proved itself to no leader.
+	Unproven   time.Duration  `json:",omitempty"`
+	UnprovenIn ranges.RangeID `json:",omitempty"`
 }
 
 // resumeCountdowns continues the countdowns that were loaded from the system range.
@@ -158,6 +162,9 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 		}
 		if saved.Missing > 0 {
 			c.planner.Inherit(now, m.ID, saved.Missing)
+		}
+		if saved.Unproven > 0 {
+			c.planner.InheritUnproven(now, m.ID, saved.UnprovenIn, saved.Unproven)
 		}
 	}
 }
@@ -178,6 +185,9 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 			continue
 		}
 		cd := countdown{Missing: round(c.planner.MissingFor(now, m.ID))}
+		if in, d := c.planner.UnprovenFor(now, m.ID); d >= step {
+			cd.Unproven, cd.UnprovenIn = d.Truncate(step), in
+		}
 		n := c.nodes[m.ID]
 		if suspect := now.Sub(n.wellAt); suspect > freshFor || n.trouble != health.OK || n.inherited || c.overdue(now, n) {
 			cd.Suspect = round(suspect)

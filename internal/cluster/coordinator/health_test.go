@@ -187,3 +187,31 @@ func TestARestartedNodeIsNotCountedOnUntilItsPeersHaveSpoken(t *testing.T) {
 		t.Errorf("got %+v", r.status())
 	}
 }
+
+func TestAnUnprovenVoterIsTimedAcrossPlanners(t *testing.T) {
+	r := newRig(t)
+	r.must(r.Pause(t.Context(), true))
+	term := ranges.Term(2)
+	changeBoth := func(third health.Verdict) (underReplicated int) {
+		term++
+		r.succeed()
+		r.lead(ranges.NodeID(1+term%2), term, health.OK, third)
+		r.pass(2 * time.Second)
+		return r.status().UnderReplicated
+	}
+	for range 2 {
+		if changeBoth(health.Unproven) != 0 {
+			t.Fatalf("in term %d the voter is missing too soon", term)
+		}
+		changeBoth(health.Unproven)
+		changeBoth(health.Unproven)
+		for _, third := range []health.Verdict{health.Unproven, health.Lagging, health.Unproven} {
+			if changeBoth(third) != 1 {
+				t.Fatalf("in term %d the voter is not missing", term)
+			}
+		}
+		if changeBoth(health.OK) != 0 {
+			t.Fatalf("in term %d the voter is missing although it has proved itself", term)
+		}
+	}
+}

@@ -29,6 +29,12 @@ type absences struct {
 	nextLook  clock.Time
 }
 
+// An unprovenVoter is a node's voter of one range, which no report has had as OK for some time.
+type unprovenVoter struct {
+	of    ranges.RangeID
+	since clock.Time
+}
+
 // inheritFor is how long a new planner takes the voters that it finds missing for those
 // that its predecessor knew of. A leader that was elected with it needs health.Limit to
 // reach a verdict, and then has to report it.
@@ -69,6 +75,33 @@ func (p *Planner) MissingFor(now clock.Time, id ranges.NodeID) time.Duration {
 	return 0
 }
 
+// InheritUnproven says that, by an earlier planner's count, a node's voter of a range has proved itself to no leader for d.
+func (p *Planner) InheritUnproven(now clock.Time, id ranges.NodeID, of ranges.RangeID, d time.Duration) {
+	p.node(id).unproven, p.inheritUntil = unprovenVoter{of, now.Add(-d)}, now.Add(inheritFor)
+}
+
+// UnprovenFor returns what InheritUnproven takes. It stops at the time that makes a voter missing.
+func (p *Planner) UnprovenFor(now clock.Time, id ranges.NodeID) (of ranges.RangeID, d time.Duration) {
+	if v, ok := p.longestUnproven(now, p.byID[id]); ok {
+		return v.of, min(now.Sub(v.since), unprovenFor)
+	}
+	return 0, 0
+}
+
+// longestUnproven returns the one voter on n whose time goes to the next planner. One for each range could be
+// thousands, and one keeps the cluster from seeming healthy. When it has proved itself, the next to be reported takes its place.
+func (p *Planner) longestUnproven(now clock.Time, n *node) (_ unprovenVoter, ok bool) {
+	if n == nil || n.unproven.of == 0 {
+		return unprovenVoter{}, false
+	}
+	ri := p.ranges[n.unproven.of]
+	if ri == nil || ri.reportedBy == nil { // It is inherited.
+		return n.unproven, now < p.inheritUntil
+	}
+	since, ok := ri.unproven[n.ID]
+	return n.unproven, ok && since == n.unproven.since
+}
+
 // MissingOn returns how many of a node's voters are missing, and the commonest reason.
 func (p *Planner) MissingOn(id ranges.NodeID) (voters int, why health.Verdict) {
 	n := p.byID[id]
@@ -106,24 +139,31 @@ func (p *Planner) timeUnproven(ri *rangeInfo, verdicts ranges.NodeVerdicts) rang
 	if ri == p.system {
 		return verdicts // Its leader is the planner, and leaves a voter with a full disk Unproven.
 	}
-	before := ri.unproven
-	ri.unproven, verdicts = nil, slices.Clone(verdicts)
+	var unproven map[ranges.NodeID]clock.Time
+	verdicts = slices.Clone(verdicts)
 	for i, v := range verdicts {
-		if v.Verdict != health.Unproven {
+		n := p.byID[v.Node]
+		if v.Verdict == health.OK || !ri.nodes.has(n) {
 			continue
 		}
-		if ri.unproven == nil {
-			ri.unproven = map[ranges.NodeID]clock.Time{}
-		}
-		since, was := before[v.Node]
+		since, was := ri.unproven[v.Node]
 		if !was {
 			since = p.now
 		}
-		ri.unproven[v.Node] = since
-		if p.now.Sub(since) >= unprovenFor {
-			verdicts[i].Verdict = health.Silent
+		if longest, ok := p.longestUnproven(p.now, n); ok && longest.of == ri.Desc.ID {
+			since = longest.since
+		} else if !ok || since < longest.since {
+			n.unproven = unprovenVoter{ri.Desc.ID, since}
+		}
+		if unproven == nil {
+			unproven = map[ranges.NodeID]clock.Time{}
+		}
+		unproven[v.Node] = since
+		if v.Verdict == health.Unproven && p.now.Sub(since) >= unprovenFor {
+			verdicts[i].Verdict = max(ri.Voters.On(v.Node), health.Silent) // An earlier leader may have known more.
 		}
 	}
+	ri.unproven = unproven
 	return verdicts
 }
 

@@ -65,7 +65,8 @@ type node struct {
 
 	verdicts  ranges.NodeVerdicts // What this node, as a leader, says of other nodes.
 	absences  absences
-	inherited clock.Time // Since when an earlier planner found voters missing here, or zero.
+	inherited clock.Time    // Since when an earlier planner found voters missing here, or zero.
+	unproven  unprovenVoter // See longestUnproven.
 
 	held          weight           // What it has now, as reported.
 	writes, reads int64            // In thousandths of a request a second, as integers, so that sums do not drift.

@@ -28,7 +28,7 @@ type rangeInfo struct {
 
 	reportedBy *node // The leader that Voters came from.
 	absences   []absence
-	unproven   map[ranges.NodeID]clock.Time // Since when each report has had the voter there as Unproven.
+	unproven   map[ranges.NodeID]clock.Time // Since when each report has had the voter there as other than OK.
 
 	demand
 

@@ -87,7 +87,7 @@ type Reporter struct {
 // New returns a Reporter with nothing to report.
 func New(cfg Config) *Reporter {
 	rp := &Reporter{Config: cfg}
-	rp.news.deposed = map[ranges.RangeID]struct{}{}
+	rp.news.urgent = map[ranges.RangeID]struct{}{}
 	rp.outbox.init(cfg.WakeSender)
 	return rp
 }

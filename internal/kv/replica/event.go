@@ -17,10 +17,11 @@ const (
 	Installed
 	Removed
 	Zombie // A removed replica, on node From, was heard and told so.
+	Proved // A voter that was Unproven to this leader is now OK.
 )
 
 func (k EventKind) String() string {
-	return [...]string{"elected", "stepped-down", "stepped", "move-done", "move-abandoned", "split", "installed", "removed", "zombie"}[k]
+	return [...]string{"elected", "stepped-down", "stepped", "move-done", "move-abandoned", "split", "installed", "removed", "zombie", "proved"}[k]
 }
 
 // An Event is something that happened to a replica, for logs, metrics and checks.
