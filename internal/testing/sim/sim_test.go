@@ -25,7 +25,7 @@ var (
 	disastrous = flag.Bool("disaster", false, "the seed is one of TestDisasters")
 	withCopies = flag.Bool("copies", false, "the seed is one of TestCopies")
 	badPages   = flag.Bool("bad-pages", false, "the seed is one of TestBadPages")
-	unstamped  = flag.Bool("unstamped", false, "the seed is one of TestUnstamped")
+	unstamped  = flag.Bool("unstamped", false, "the seed is one of TestUnstamped, or with -disaster of TestRecoveryWithoutStamps")
 )
 
 // rareStates are those that a large run must reach, or it shows little.
@@ -45,11 +45,14 @@ var rareStates = []string{
 func TestSeeds(t *testing.T) { runSeeds(t, Run, rareStates) }
 
 // TestDisasters does the same for runs that end in `drover recover`.
-func TestDisasters(t *testing.T) {
-	runSeeds(t, RunDisaster, []string{
-		"survivor-is-joint", "survivor-missed-a-split", "store-set-aside", "ranges-held-up", "acknowledged-write-lost", "unanswered-write-kept",
-		"recovery-interrupted-at-bar", "recovery-interrupted-at-fence", "recovery-interrupted-at-rebuild", "recovery-interrupted-at-entries",
-	})
+func TestDisasters(t *testing.T) { runSeeds(t, RunDisaster, rareDisasters) }
+
+// TestRecoveryWithoutStamps is TestDisasters, but every write is known by its age.
+func TestRecoveryWithoutStamps(t *testing.T) { runSeeds(t, RunDisasterWithoutStamps, rareDisasters) }
+
+var rareDisasters = []string{
+	"survivor-is-joint", "survivor-missed-a-split", "store-set-aside", "ranges-held-up", "acknowledged-write-lost", "unanswered-write-kept",
+	"recovery-interrupted-at-bar", "recovery-interrupted-at-fence", "recovery-interrupted-at-rebuild", "recovery-interrupted-at-entries",
 }
 
 // TestCopies does the same for runs in which nodes restart from copies of their directories.
@@ -99,7 +102,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -bad-pages for one of TestBadPages, or -unstamped for one of TestUnstamped")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -bad-pages for one of TestBadPages, -unstamped for one of TestUnstamped, or -disaster -unstamped for one of TestRecoveryWithoutStamps")
 		return
 	}
 	for _, name := range rareStates {
@@ -136,7 +139,9 @@ func TestReplay(t *testing.T) {
 	}
 	out := bufio.NewWriter(os.Stdout)
 	run := Run
-	if *disastrous {
+	if *disastrous && *unstamped {
+		run = RunDisasterWithoutStamps
+	} else if *disastrous {
 		run = RunDisaster
 	} else if *withCopies {
 		run = RunWithCopies
