@@ -32,7 +32,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)
 - [An overload that overflows the queues between nodes deposes leaders](bug-full-queues-depose-leaders.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
-- [A flood of new sessions takes a small node past its memory](bug-new-sessions-pass-the-memory.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)
 - [A certificate cannot be revoked](bug-certificates-cannot-be-revoked.md)
@@ -81,6 +80,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [An idle range could keep a session for a whole retention after it was due](bug-idle-range-keeps-a-session-twice-over.md)
 - [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bug-put-off-snapshot-waits-to-be-asked.md)
 - [A move's target took the term from a voter whose election was slow, and was faulty too](bug-moves-target-takes-a-voters-term.md)
+- [A write in doubt ended as unknown because its stamp was far ahead](bug-far-stamp-ends-a-write-unknown.md)
+- [A flood of new sessions took a small node past its memory](bug-new-sessions-pass-the-memory.md)
 - [A link outlived its certificate, and any connection its authority](bug-link-outlives-its-certificate.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bug-cut-off-node-lists-sound-ranges.md)
 - [Leaders that change very often make a sound voter missing](bug-short-leaders-blame-a-voter.md)

@@ -7,6 +7,6 @@
 **Fix.** While a node's sessions take over three times their budget, its leaders refuse as overload what would make them much larger: links behind a chain's head, and a read in the log
 or a write that returns a value, unless its session keeps results already. Plain writes are taken as before, at 80 bytes for each new session. The node above reached 130 MiB.
 
-**Cost.** Meanwhile, which is for 5 to 10 s after such a load, a pipeline sends one command on each key at a time, and `GETSET`, `GETDEL` and `GETEX` may get `TRYAGAIN`. That [breaks a promise](bug-full-sessions-refuse-getset.md).
+**Cost.** Meanwhile, which is for 5 to 10 s after such a load, a pipeline sends one command on each key at a time, and `GETSET`, `GETDEL` and `GETEX` may get `TRYAGAIN`. That [broke a promise](bug-full-sessions-refuse-getset.md), and most are now paced instead.
 
 **Test.** `TestAbandonedSessionsStayWithinMemory`.

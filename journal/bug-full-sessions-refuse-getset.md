@@ -1,7 +1,7 @@
 # `GETSET` can be refused because sessions take too much memory (open)
 
-**How it shows.** While a node's sessions take over 3/32 of its `--memory`, a `GETEX` gets `TRYAGAIN`, for up to 10 s after the load has gone. So can a `GETSET`, `GETDEL` or `SET` with `GET` of a key that others keep writing.
-So can a read behind a write of its key, and with it the writes behind that read. docs/guarantees.md says that a new write is never turned away for this.
+**How it showed.** While a node's sessions took over 3/32 of its `--memory`, a `GETEX` got `TRYAGAIN`, for up to 10 s after the load had gone. So could a `GETSET`, `GETDEL` or `SET` with `GET` of a key that others keep writing.
+So could a read behind a write of its key, and with it the writes behind that read. docs/guarantees.md says that a new write is never turned away for this.
 
 **Cause.** It is how [abandoned sessions](bug-abandoned-sessions-exhaust-memory.md) are kept from exhausting a node, which was worse. Such a write of 25 bytes can leave its session 256 to keep for 5 s.
 
@@ -11,10 +11,16 @@ With nodes paused in turn, no value of 3,123 was lost or returned twice. The sim
 
 **Cost.** Meanwhile such a write takes two entries of the log. On a busy key it is refused after nine, as 5,233 of 10,251 were with 16 clients on one key.
 
-**What is left to try.** That busy key, `GETEX` and reads in the log still need a value kept. To take the write and not keep its value would lose that value if the answer were lost, which is worse than a refusal. The results could be kept on disk alone, where the sessions' records
-have them already. A retry would then have to read its answer from there. That has not been tried.
+**Second fix.** New sessions are now [paced](bug-new-sessions-pass-the-memory.md), and one that may keep a short value takes five turns. So the leader takes `GETEX`, reads in the log and writes of a busy key, and keeps their values.
+The refusal and the first fix remain for when a node's sessions take 9/32 of its memory, which needs a flood that is not paced, as through a node of 0.1.0.
+Beside floods of new sessions that kept values of 256 bytes, none of 201 pipelines of `SET`, `GETEX` and `GETSET` failed, and a node of 128 MiB took up to 90 MiB. Beside plain floods at such a leader, 26 of 56 had failed before. The cost is that of pacing: at most 2,000 such new sessions a second for each 128 MiB.
 
-**Test.** `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory`, which is expected to fail, and `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory`.
+**What is left.** A write that destroys a value of over 256 bytes, if others write the key between its tries. Its session must keep that value, and it is refused while its leader's sessions take over 3/64 of its memory, or a follower's over 3/32.
+To pace it would hold its connection, which Redis clients share, for over a second for each MiB. To take the write and not keep its value would lose that value if the answer were lost, which is worse than a refusal.
+The results could be kept on disk alone, where the sessions' records have them already. A retry would then have to read its answer from there. Neither has been tried.
 
-**Independent test.** A flood of new sessions held three real nodes around the limit, while they were killed, stopped and paused, and the range was split. 16 connections sent 306,000 `GETSET`s, `GETDEL`s and `SET`s with `GET`, alone and in pipelines, of values up to 600 bytes.
+**Test.** `TestNoWriteOfALongValueIsRefusedBecauseSessionsTakeTooMuchMemory`, which is expected to fail. For what is mended, `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory`,
+`TestAFloodOfSessionsThatKeepValuesIsTakenAndStaysWithinMemory` and `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory`.
+
+**Independent test** of the first fix. A flood of new sessions held three real nodes around the limit, while they were killed, stopped and paused, and the range was split. 16 connections sent 306,000 `GETSET`s, `GETDEL`s and `SET`s with `GET`, alone and in pipelines, of values up to 600 bytes.
 No value was returned twice, or lost but by a write that ended as unknown, and only writes of busy keys were refused. The test fails without the fix. But the room of one byte that it first left [let sessions pass their limit](bug-one-byte-opens-a-session.md), which is mended.

@@ -14,7 +14,7 @@ A wrong stamp only costs. One that is too low is refused, which ends a write in 
 - Each answer to a write brings the range's clock. That never gains on real time, so the client counts on from it, for up to a minute.
 - Without such a reading it first asks the leader. The question takes the write's credit and hands it on, and replaces the ping that a quiet connection needs.
 - The leader tells the clock of its last entry, and not its estimate, since a restart can lose hours of that. It needs no lease, but a majority must have answered it within 5 s.
-- The leader refuses a stamp that is over 125 s ahead, or 6 s if its node is far over its budget for sessions.
+- The leader refuses a stamp that is over 125 s ahead. It [takes only so many](bug-far-stamp-ends-a-write-unknown.md) that are over 6 s ahead while a node of the range is far over its budget for sessions.
 
 One more rule is the client's. A write that is still open must not have a higher stamp than a later one of its session, or it could apply after that had been forgotten. So a chain's stamps never fall,
 and a chain that gives up on a read does not hand its session on.

@@ -1341,3 +1341,10 @@ The script `mute_node_succeeds_a_clogged_leader` [has lost its mark](bug-moves-t
 The kept bug `whole-seeded-before-parts` has new context, and undoes the same condition.
 ## Voters under short leaders
 `status_sees_a_voter_across_planners` and `status_spares_a_late_voter_across_leaders` are no longer expected to fail ([one](bug-short-leaders-hide-a-voter.md), [the other](bug-short-leaders-blame-a-voter.md)), and are otherwise unchanged.
+## New sessions are paced
+A connection now [waits before it submits a write in a new session](bug-new-sessions-pass-the-memory.md). Four tests in `store/rewrites_test.go` have no connection, and submit to the store itself.
+- `TestNewSessionsOfPlainWritesStayWithinMemory` and `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory` are no longer expected to fail. They send the same writes, but wait as `Store.Pace` says, and give each its true age.
+  The first now allows sessions a quarter of the memory in place of five quarters, and wants every write taken. Both fail with pacing undone and values refused as before. `TestACallThatWaitsForItsTurnHoldsUpOnlyThoseBehindIt` checks that connections do wait.
+- `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory` and `TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory` test what now begins at three times `MaxSessionBytes`. They set that to a third, and so meet it at the same 3 KiB. Nothing else in them has changed.
+
+This has yet to be judged by someone other than its author.

@@ -57,6 +57,7 @@ func (s *Stamper) Told(resp *Response, asked clock.Time) {
 
 // Hear takes any answer to a write. One that comes from the log has the clock of an entry that was
 // proposed after sent. The range's clock never gains on real time from there, so that reading lasts.
+// So does the one with which a leader turns away a stamp that is far ahead.
 func (s *Stamper) Hear(resp *Response, sent clock.Time) {
 	if resp.Code == Forgotten {
 		s.until = 0

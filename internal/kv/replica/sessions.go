@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -33,6 +34,17 @@ const (
 
 	// maxLongKeptBytes is the size of a range's sessions at which they take no more long values. A snapshot holds them all in memory.
 	maxLongKeptBytes = 64 << 20
+
+	// pacedLife covers the life of a session under shortRetention, with a stamp that is as far ahead again.
+	pacedLife = 15 * time.Second
+
+	// unpacedFactor times MaxSessionBytes is more than paced sessions come to.
+	unpacedFactor = 3
+
+	// A write whose stamp is further ahead can keep its session for nine times as long, so it counts as farStampCost new
+	// sessions. Clients send those in a burst, when their ranges' clocks have lost time, so room is saved up for farStampsSaved.
+	farStampCost   = 32
+	farStampsSaved = time.Minute
 )
 
 func (r *Replica) retention() time.Duration {
@@ -43,20 +55,40 @@ func (r *Replica) retention() time.Duration {
 	return longRetention
 }
 
-// swellsSessions reports whether req must wait because the node's sessions are far beyond their budget. Only results
-// that are kept in memory can take them there within shortRetention: those of links behind a head, and values.
-// A link is sent again once it is the head, and a value in a session that is in use takes the place of another.
-// Long values must wait sooner, so that they get no short ones refused.
+// SessionGap returns how much time this node needs between new sessions. It is zero while sessions are within MaxSessionBytes. Beyond
+// that, they may grow by as much again in pacedLife. Several nodes may each be adding so many, so the gap doubles with each further quarter.
+func (s *Shared) SessionGap() time.Duration {
+	limit, used := s.MaxSessionBytes, s.SessionBytes.Load()
+	if limit == 0 || used <= limit {
+		return 0
+	}
+	return max(pacedLife*statemachine.PlainSessionBytes/time.Duration(limit), 1) << min(4*(used-limit)/limit, 4)
+}
+
+// sessionGap returns the longest SessionGap of the range's nodes.
+func (r *Replica) sessionGap() time.Duration {
+	gap := r.env.SessionGap()
+	for i := range r.lead.followers {
+		gap = max(gap, r.lead.followers[i].peer.SessionGap())
+	}
+	return gap
+}
+
+// swellsSessions reports whether req must wait because the sessions of one of the range's nodes are far beyond their budget.
+// Pacing bounds what heads leave there, but not the results of links behind them, nor long values. A link is sent again once it is the head.
+// Long values must wait sooner, so that they slow no others.
+//
+// A short value waits only if pacing has failed, as when a node of version 0.1.0 forwards a flood. Even then
+// one in a session that is in use takes the place of another.
 func (r *Replica) swellsSessions(req *wire.Request) bool {
 	limit := r.env.MaxSessionBytes
-	if req.Options.KeepsLong() {
-		return r.sessionBytes > maxLongKeptBytes || limit != 0 && r.env.SessionBytes.Load() > limit/2
+	switch {
+	case req.Options.KeepsLong():
+		return r.sessionBytes > maxLongKeptBytes || limit != 0 && r.env.SessionBytes.Load() > limit/2 || r.sessionGap() != 0
+	case req.Unanswered > 0:
+		return r.sessionGap() != 0
 	}
-	if limit == 0 || r.env.SessionBytes.Load() <= limit {
-		return false
-	}
-	keepsValue := req.Op == wire.OrderedGet || req.Options.Has(wire.ReturnOld) && req.Options.Room != wire.NoRoom
-	return req.Unanswered > 0 || keepsValue && !r.state.KeepsResults(req.ID.Session)
+	return limit != 0 && r.env.SessionBytes.Load() > unpacedFactor*limit && statemachine.KeepsValue(req) && !r.state.KeepsResults(req.ID.Session)
 }
 
 // keepingLess returns req, or a copy that need not wait if only a short old value would make it. Its client is told that
@@ -80,13 +112,33 @@ func (r *Replica) tellClock() wire.Response {
 	return wire.Response{Clock: min(r.state.LastUse(), r.lead.origin.estimate(now)) + time.Millisecond}
 }
 
-// stampedTooLate reports whether req would have its session kept for too long.
-func (r *Replica) stampedTooLate(req *wire.Request) bool {
+// stampLead returns how far req's stamp is ahead of the range's clock, and so would have its session kept for longer.
+func (r *Replica) stampLead(req *wire.Request) time.Duration {
 	if req.Stamp == 0 {
+		return 0
+	}
+	return req.Stamp - r.lead.origin.estimate(r.env.Now())
+}
+
+// farStamps paces the writes whose stamps are over shortRetention ahead, while some node is far over its budget.
+type farStamps struct {
+	mu    sync.Mutex
+	taken clock.Time // They have used up the time until this.
+}
+
+// takeFarStamp reports whether there is room for req, whose stamp is far ahead, and if so counts it.
+func (r *Replica) takeFarStamp(req *wire.Request) bool {
+	gap, now, f := r.sessionGap(), r.env.Now(), &r.env.farStamps
+	if gap == 0 {
+		return true
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.taken > now {
 		return false
 	}
-	lead, limit := req.Stamp-r.lead.origin.estimate(r.env.Now()), r.env.MaxSessionBytes
-	return lead > wire.MaxStampLead || lead > shortRetention && limit != 0 && r.env.SessionBytes.Load() > limit
+	f.taken = max(f.taken, now.Add(-farStampsSaved)).Add(farStampCost * gap * time.Duration(statemachine.SessionWeight(req)))
+	return true
 }
 
 // Since returns req.Since, less any time that this node's clock is known to have lost after it.

@@ -28,10 +28,22 @@ func (l *lone) openWriter(cfg Config) *writer {
 	return &writer{Store: s, answers: map[wire.Code]int{}}
 }
 
-func (w *writer) write(req wire.Request) {
+func (w *writer) next(req wire.Request) *wire.Request {
 	w.session++
 	req.Range, req.Key, req.Deadline, req.ID = ranges.FirstRange, []byte("k"), clock.Never, wire.WriteID{Session: w.session, Seq: 1}
-	w.Submit(&req, func(resp wire.Response) { w.answers[resp.Code]++ })
+	return &req
+}
+
+func (w *writer) count(resp wire.Response) { w.answers[resp.Code]++ }
+
+func (w *writer) write(req wire.Request) { w.Submit(w.next(req), w.count) }
+
+// writeInTurn is write for a connection, which waits as Pace tells it to.
+func (l *lone) writeInTurn(w *writer, write wire.Request) {
+	req := w.next(write)
+	req.Since = l.now
+	l.run(w.Store, w.Pace(req, false))
+	w.Submit(req, w.count)
 }
 
 // An Expire takes a few bytes in the log, and has every replica write its whole value again.
@@ -56,13 +68,49 @@ func TestFewRewritesOfLongValuesEnterTheLogAtOnce(t *testing.T) {
 
 // "A new write is never turned away for this."
 func TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory(t *testing.T) {
+	l := newLone(t)
+	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 3 << 10})
+	for range 100 {
+		l.writeInTurn(w, wire.Request{Op: wire.Put, Value: []byte("v"), Options: wire.Options{Flags: wire.ReturnOld}})
+		l.run(w.Store, 10*time.Millisecond)
+	}
+	if refused := w.answers[wire.Overloaded]; refused > 0 || w.answers[wire.OK] == 0 {
+		t.Errorf("%d writes were refused: %v", refused, w.answers)
+	}
+}
+
+func TestAFloodOfSessionsThatKeepValuesIsTakenAndStaysWithinMemory(t *testing.T) {
+	const limit, writes = 48 << 10, 400
+	for _, req := range []wire.Request{
+		{Op: wire.OrderedGet},
+		{Op: wire.Expire, Options: wire.Options{Flags: wire.ReturnOld}},
+		{Op: wire.Put, Value: make([]byte, wire.MaxKeptValueBytes), Options: wire.Options{Flags: wire.ReturnOld, Room: wire.MaxKeptValueBytes}},
+	} {
+		l := newLone(t)
+		w := l.openWriter(Config{SessionBudget: limit / 3, MaxSessionBytes: limit})
+		w.write(wire.Request{Op: wire.Put, Value: make([]byte, wire.MaxKeptValueBytes)})
+		var most int64
+		for range writes {
+			l.run(w.Store, time.Millisecond)
+			l.writeInTurn(w, req)
+			most = max(most, w.node.SessionBytes.Load())
+		}
+		l.run(w.Store, 100*time.Millisecond)
+		if w.answers[wire.OK] != 1+writes || most <= limit || most > 2*limit {
+			t.Errorf("op %v: the answers are %v, and the sessions took %d bytes", req.Op, w.answers, most)
+		}
+	}
+}
+
+// A chain asks for such room once another write has come between its first two tries.
+func TestNoWriteOfALongValueIsRefusedBecauseSessionsTakeTooMuchMemory(t *testing.T) {
 	if knownbug.Expect(t, "full-sessions-refuse-getset", "were refused") {
 		return
 	}
 	l := newLone(t)
 	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 3 << 10})
-	for range 100 {
-		w.write(wire.Request{Op: wire.Put, Value: []byte("v"), Options: wire.Options{Flags: wire.ReturnOld}})
+	for range 10 {
+		l.writeInTurn(w, wire.Request{Op: wire.Put, Value: make([]byte, 512), Options: wire.Options{Flags: wire.ReturnOld, Room: 1024}})
 		l.run(w.Store, 10*time.Millisecond)
 	}
 	if refused := w.answers[wire.Overloaded]; refused > 0 || w.answers[wire.OK] == 0 {
@@ -73,7 +121,7 @@ func TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory(t *testing.T) {
 func TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory(t *testing.T) {
 	const writes = 100
 	l := newLone(t)
-	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 3 << 10})
+	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 1 << 10}) // Nothing is paced, so they pass three times that.
 	value := make([]byte, wire.MaxKeptValueBytes)
 	for range writes {
 		w.write(wire.Request{Op: wire.Put, Value: value})
@@ -95,7 +143,7 @@ func TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory(t *t
 func TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory(t *testing.T) {
 	const writes = 100
 	l := newLone(t)
-	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 3 << 10})
+	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 1 << 10}) // Nothing is paced, so they pass three times that.
 	var grown []int64
 	for _, options := range []wire.Options{{}, {Flags: wire.ReturnOld, Room: wire.MaxKeptValueBytes}} {
 		before := w.node.SessionBytes.Load()
@@ -112,20 +160,48 @@ func TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory(t *testing.T)
 
 // No client can "take the node past --memory + 25%". The node is scaled down, and so is the flood.
 func TestNewSessionsOfPlainWritesStayWithinMemory(t *testing.T) {
-	if knownbug.Expect(t, "new-sessions-pass-the-memory", "the sessions alone take") {
-		return
-	}
 	const memory = 256 << 10
 	l := newLone(t)
 	w := l.openWriter(Config{SessionBudget: memory / 32, MaxSessionBytes: 3 * memory / 32})
 	for range 50 {
 		for range 100 {
-			w.write(wire.Request{Op: wire.Put, Value: []byte("v")})
+			l.writeInTurn(w, wire.Request{Op: wire.Put, Value: []byte("v")})
 		}
 		l.run(w.Store, 100*time.Millisecond)
-		if kept := w.node.SessionBytes.Load(); kept > memory*5/4 {
+		if kept := w.node.SessionBytes.Load(); kept > memory/4 {
 			t.Fatalf("the sessions alone take %d bytes, on a node of %d", kept, memory)
 		}
+	}
+	if w.answers[wire.OK] != 50*100 {
+		t.Errorf("the answers are %v", w.answers)
+	}
+}
+
+func TestOnlyNewSessionsWaitAndNoneForLong(t *testing.T) {
+	l := newLone(t)
+	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 12 << 10})
+	put := wire.Request{Op: wire.Put, Value: []byte("v")}
+	for range 160 {
+		l.writeInTurn(w, put)
+	}
+	l.run(w.Store, 100*time.Millisecond)
+	used := w.next(put)
+	gap := w.Pace(used, false)
+	for range 10_000 { // Each hangs up at once.
+		w.Pace(w.next(put), false)
+	}
+	if wait := w.Pace(w.next(put), false); gap == 0 || wait > maxPaceWait {
+		t.Errorf("a new session waits for %v alone, and for %v in a crowd", gap, wait)
+	}
+	if wait := w.Pace(w.next(put), true); wait > gap {
+		t.Errorf("a node's new session waits for %v behind the clients'", wait)
+	}
+	if wait := w.Pace(used, false) + w.Pace(w.next(wire.Request{Op: wire.Get}), false); wait != 0 {
+		t.Errorf("a session that is in use and a read wait for %v", wait)
+	}
+	used.Range++
+	if w.Pace(used, false) == 0 {
+		t.Error("the same session is not new to another range")
 	}
 }
 

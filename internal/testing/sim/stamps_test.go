@@ -99,3 +99,80 @@ func TestASessionWhoseStampIsAheadIsForgottenWhenDue(t *testing.T) {
 	})
 	s.expectOutput("wait 95s\nsessions n1\nwait 15s\nsessions n1", "n1 keeps 80 bytes of sessions\nn1 keeps 0 bytes of sessions\n")
 }
+
+// newLimitedScript returns a cluster that n1 leads, and in which only small has little memory for sessions.
+func newLimitedScript(t *testing.T, small ranges.NodeID, limit int64) *script {
+	p := plainProfile(3)
+	p.stamps = true
+	s := newScript(t, p)
+	s.node(small).sessionBudget, s.node(small).maxSessionBytes = limit/3, limit
+	s.run("crash\nstart\nlead r1 n1\nlead r2 n1\nwait 3s")
+	return s
+}
+
+// A flooder uses each session for one write to n1, and waits as its connection would have to.
+type flooder struct {
+	*script
+	session wire.SessionID
+	clock   time.Duration // The range's, as last heard.
+	answers map[wire.Code]int
+}
+
+func (f *flooder) write(lead time.Duration) {
+	f.session++
+	p := f.node(1).process
+	req := wire.Request{
+		Op: wire.Delete, Range: ranges.FirstRange, Key: []byte("flood"), ID: wire.WriteID{Session: 1<<40 + f.session, Seq: 1},
+		Stamp: f.clock + lead, Deadline: clock.Never,
+	}
+	f.runFor(max(p.store.Pace(&req, false), ms))
+	p.post(0, func() {
+		p.store.Submit(&req, func(resp wire.Response) { f.clock = max(f.clock, resp.Clock); f.answers[resp.Code]++ })
+	})
+}
+
+func TestASmallFollowerOfALargeLeaderKeepsFewSessions(t *testing.T) {
+	const limit = 48 << 10
+	for _, lead := range []time.Duration{5 * time.Second, 120 * time.Second} {
+		t.Run(lead.String(), func(t *testing.T) {
+			f := flooder{script: newLimitedScript(t, 3, limit), answers: map[wire.Code]int{}}
+			for until := f.now + 20*time.Second; f.now < until; {
+				f.write(lead)
+				if kept := f.node(3).process.store.Stats().SessionBytes; kept > 2*limit {
+					t.Fatalf("the follower keeps %d bytes of sessions, and its limit is %d", kept, limit)
+				}
+			}
+			if lead < 6*time.Second && len(f.answers) > 1 || f.answers[wire.OK] == 0 {
+				t.Errorf("the answers are %v", f.answers)
+			}
+			f.expectOutput("increment x", "increment x: ok 1\n")
+		})
+	}
+}
+
+// The range's clock stands still while its nodes are down, so the client's stamp is that far ahead. A flood
+// keeps the leader far over its budget. If it also uses up the room for such stamps, the write has to wait.
+func TestAWriteInDoubtIsNotGivenUpForItsStamp(t *testing.T) {
+	for within, flood := range map[time.Duration]int{2 * time.Second: 110, 20 * time.Second: 130} {
+		t.Run(within.String(), func(t *testing.T) {
+			f := flooder{script: newLimitedScript(t, 1, 8<<10), answers: map[wire.Code]int{}}
+			cl, got := f.newClient(), wire.Response{}
+			increment := func() {
+				cl.do(wire.Request{Op: wire.Increment, Key: []byte("x"), Delta: 1}, within, func(resp wire.Response) { got = resp })
+				f.runFor(within)
+			}
+			increment()
+			f.run("crash\nwait 20s\nstart\nlead r2 n1\nwait 2s")
+			for range flood {
+				f.write(100 * time.Second)
+			}
+			cl.firstDelay, cl.only = time.Minute, 1
+			increment()
+			if got.Code != wire.OK || got.Number != 2 {
+				t.Errorf("the write ends as %s, with %d", codeNames[got.Code], got.Number)
+			}
+			f.run("wait 1m")
+			f.expectOutput("increment x", "increment x: ok 3\n")
+		})
+	}
+}
