@@ -84,6 +84,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A flood of new sessions took a small node past its memory](bug-new-sessions-pass-the-memory.md)
 - [A link outlived its certificate, and any connection its authority](bug-link-outlives-its-certificate.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bug-cut-off-node-lists-sound-ranges.md)
+- [During an upgrade, only a replica's first offer of a snapshot waited for a comparison](bug-second-snapshot-does-not-wait.md)
 - [Leaders that change very often make a sound voter missing](bug-short-leaders-blame-a-voter.md)
 - [Leaders that keep changing hide a voter that does not keep up](bug-short-leaders-hide-a-voter.md)
 - [An absurd age is read as a stamp](bug-absurd-age-is-read-as-a-stamp.md)

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -32,6 +33,16 @@ const (
 	openingsWait     = 1500 * time.Millisecond
 	askOpeningsEvery = 200 * time.Millisecond
 )
+
+// A snapshotWait is how long offers are refused for the sake of an answer. It holds for the log as it
+// was, and for offers that follow soon: the snapshot may never come, and the history may fork afterwards.
+type snapshotWait struct {
+	until  clock.Time
+	last   ranges.Index // The end of the log.
+	lapses uint8        // Each doubles waitHolds, or offers that come rarely would all be refused.
+}
+
+const waitHolds = 10 * time.Second
 
 // Suspected reports whether a node of the range has run from an old copy of its disk, although it may have left since.
 func (r *Replica) Suspected() bool { return r.suspected || r.listsSuspect() }
@@ -99,10 +110,13 @@ func (r *Replica) AwaitsSnapshot(o wire.Offer) bool {
 		return false
 	}
 	r.askOpenings(ofAnyMember, slices.DeleteFunc(slices.Clone(o.Desc.Replicas), func(m ranges.Replica) bool { return m.ID == r.id })...)
-	if r.replaceAt == 0 {
-		r.replaceAt = r.env.Now().Add(openingsWait)
+	w, now := &r.snapshotWait, r.env.Now()
+	if w.until == 0 || w.last != r.log.Last() {
+		*w = snapshotWait{until: now.Add(openingsWait), last: r.log.Last()}
+	} else if now.Sub(w.until) > waitHolds<<w.lapses {
+		w.until, w.lapses = now.Add(openingsWait), w.lapses+1
 	}
-	return o.Priority == ranges.Repair && r.env.Now() < r.replaceAt
+	return o.Priority == ranges.Repair && now < w.until
 }
 
 // CheckReplaceable must come before a snapshot replaces the replica.
@@ -183,7 +197,7 @@ func (r *Replica) heardOpenings(s wire.Sum) {
 	r.checkOneHistory(theirs, s.Through)
 	if s.After != ofRemovers {
 		if s.Through > r.commit && theirs.Reach(r.commit) {
-			r.replaceAt = r.env.Now()
+			r.snapshotWait.until = r.env.Now()
 		}
 		return
 	}

@@ -6,12 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -134,6 +137,41 @@ func TestASnapshotDoesNotWaitLongForAnAnswer(t *testing.T) {
 
 	v, offer.Priority = newThird(t, Config{}), ranges.Rescue
 	v.must(v.store.Admit(offer))
+}
+
+// The first snapshot never comes, so the replica lives to be offered another.
+func TestALaterSnapshotWaitsForAnAnswerOfItsOwn(t *testing.T) {
+	for name, meanwhile := range map[string]func(*third){
+		"much later": func(v *third) { v.run(v.store, 11*time.Second) },
+		"after more entries": func(v *third) {
+			m := raftgroup.NewMessage(raftpb.MsgApp, 3, 1, 2)
+			m.Index, m.LogTerm, m.Entries = new(uint64(3)), new(uint64(2)), []*raftpb.Entry{entry(4, 2)}
+			v.must(v.hear(m, wire.Extra{}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v, offer := newThird(t, Config{}), repairOffer()
+			offer.Applied = 9
+			_ = v.store.Admit(offer)
+			v.run(v.store, 1500*time.Millisecond)
+			meanwhile(v)
+			if err := v.store.Admit(offer); !errors.Is(err, replica.ErrBusy) {
+				t.Fatalf("before a member has told, the offer gets %v", err)
+			}
+			v.run(v.store, 1500*time.Millisecond)
+			v.must(v.store.Admit(offer))
+		})
+	}
+}
+
+// A sender with very many ranges to offer comes back to each only now and then.
+func TestRareOffersAreNotRefusedForEver(t *testing.T) {
+	v := newThird(t, Config{})
+	for range 3 {
+		_ = v.store.Admit(repairOffer())
+		v.run(v.store, 30*time.Second)
+	}
+	v.must(v.store.Admit(repairOffer()))
 }
 
 func TestARemovalShowsAForkWithoutASuspect(t *testing.T) {
