@@ -1348,3 +1348,5 @@ A connection now [waits before it submits a write in a new session](bug-new-sess
 - `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory` and `TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory` test what now begins at three times `MaxSessionBytes`. They set that to a third, and so meet it at the same 3 KiB. Nothing else in them has changed.
 
 This has yet to be judged by someone other than its author.
+
+`fillBesideAHistory` takes the size of the history as an argument. Its two earlier tests pass the size that it had.

@@ -46,6 +46,9 @@ const (
 	historyPieceEntries = 4096
 	historyPieceBytes   = 1 << 20
 
+	// mostHistories bounds those that one log is cut into, since a plan looks through them for each entry.
+	mostHistories = 64
+
 	historyRetry = 100 * time.Millisecond
 )
 
@@ -245,13 +248,19 @@ func (s *Store) takePiece(p *pendingLog, entries []*raftpb.Entry) {
 				p.split = ranges.Index(e.GetIndex())
 			}
 		}
-	} else if into := s.historyAt(p); into != nil {
+	} else if into := s.historyAt(p); into != nil && into.BytesAfter(0) < p.historyBytes() {
 		into.Append(into.State(), entries)
 		into.Evict(into.Last())
 	} else {
 		h.all = append(h.all, s.copyEntries(historyBit|ranges.RangeID(len(h.all)+1), p.Group, entries))
 	}
 	p.done += ranges.Index(len(entries))
+}
+
+// historyBytes returns the size at which a history of p ends, and the next begins. A log relocates a history
+// as a whole, so a full disk would lack the room to move a large one out of its oldest segment.
+func (p *pendingLog) historyBytes() int64 {
+	return max(historyPieceBytes/2, p.BytesAfter(0)/mostHistories)
 }
 
 // historyAt returns the longest history that reaches p.done, and agrees with p from there on. It may be nil.
