@@ -13,7 +13,8 @@ if each range lost under about a quarter of its keys, or if it lacks more puts t
 
 **Cost.** A new kind of record, of a few bytes for each range that has shrunk.
 
-**What is left.** The other two cases. Scanning more often would not do, since a shrink is judged from one scan to the next. The node could delete such a replica's data while the others have sound copies, and wait for a snapshot. That was not tried.
+**What is left.** The other two cases. Scanning more often would not do, since a shrink is judged from one scan to the next. The node could delete such a replica's data while the others have sound copies, and wait for a snapshot. That was not tried,
+since it gives up what `drover recover` would need if the others were then lost. The third attempt below is the same idea without that risk.
 
 **A fix that was undone.** In `aa615eed`, each replica guessed by how much its latest deletes outweighed the puts among them. If that passed 1/64 of the range, the leader scanned, and any loss counted as a shrink.
 
@@ -28,6 +29,19 @@ Why it was not 36 was not found. It also does nothing for a follower that lacks 
 
 Those runs also showed that deleting nearly all keys does not always free a follower that is far behind. Without either attempt it did so in one run of two. In the other the node's data grew from 290 to 508 MiB,
 and it stayed full with half of its reserve gone. Probably it had caught up while the deletes were still under way.
+
+**A third attempt, which was not kept.** A follower without reserve was offered a snapshot in place of the entries, once its range had shrunk to 1 MiB. It took that if its own copy was eight times as large, down to the last quarter of its reserve.
+A script that deletes all of 20 keys then passed. `full_follower_without_reserve` did not, since its two deletes bring no scan. On three real nodes, one with 300 MiB of data and 100 MiB free, each case was run once:
+
+| The others take | Then deleted | The full node's data after 30 s |
+|---|---|---|
+| 50 MiB of overwrites | All keys | None |
+| 50 MiB of overwrites | 19 keys of 20 | 300 MiB |
+| Overwrites and 250 MiB more | All keys | 300 MiB, as without the attempt |
+| Overwrites and 250 MiB more | 19 keys of 20 | 300 MiB, as without the attempt |
+
+In the third case the follower had probably missed splits, and so had no copy of the parts to replace. So it helped only if a range was emptied and had not grown meanwhile.
+For that it would have let snapshots into the room that a full disk's compactions need, which is how the first fix did harm.
 
 **Test.** The script `full_follower_after_leader_restarts`. `full_follower_of_a_range_that_shrank_a_little` and `full_follower_without_reserve` show what is left, and are expected to fail.
 
