@@ -16,8 +16,9 @@ The refusal and the first fix remain for when a node's sessions take 9/32 of its
 Beside floods of new sessions that kept values of 256 bytes, none of 201 pipelines of `SET`, `GETEX` and `GETSET` failed, and a node of 128 MiB took up to 90 MiB. Beside plain floods at such a leader, 26 of 56 had failed before. The cost is that of pacing: at most 2,000 such new sessions a second for each 128 MiB.
 
 **What is left.** A write that destroys a value of over 256 bytes, if others write the key between its tries. Its session must keep that value, and it is refused while its leader's sessions take over 3/64 of its memory, or a follower's over 3/32.
-To pace it would hold its connection, which Redis clients share, for over a second for each MiB. To take the write and not keep its value would lose that value if the answer were lost, which is worse than a refusal.
-The results could be kept on disk alone, where the sessions' records have them already. A retry would then have to read its answer from there. Neither has been tried.
+Pacing those too, by their room, was tried in place of that refusal. With 30 connections that destroyed values of 256 KiB, the sessions of a node of 128 MiB took 39 MiB in place of 6, and the node 142 in place of 84.
+Beside them 3 of 10 pipelines of short values failed and a `drover put` took up to 1 s, where none of 88 had failed and it took 0.1 s. A turn cannot be long enough for such a value, so it was not kept. To take the write and not keep its value would lose that value if the answer were lost, which is worse than a refusal.
+The results could be kept on disk alone, where the sessions' records have them already. A retry would then have to read its answer from there. That has not been tried.
 
 **Test.** `TestNoWriteOfALongValueIsRefusedBecauseSessionsTakeTooMuchMemory`, which is expected to fail. For what is mended, `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory`,
 `TestAFloodOfSessionsThatKeepValuesIsTakenAndStaysWithinMemory` and `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory`.

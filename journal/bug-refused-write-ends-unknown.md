@@ -13,5 +13,11 @@ Once, on a very busy machine, `disk-stall-two` of `tools/check` (seed 1515) saw 
 **Cause.** Without an answer, a client cannot know that its write was not applied. So the error is true, but the caller cannot simply retry.
 
 **What was tried.** No fix is possible for a node that does not answer. The 5 s [now have a margin for drift](bug-short-retention-lacks-a-margin.md).
+- *Full disks.* A leader took a small write that was over 2 s old, and so probably in doubt, until half of the reserve was gone. In the simulator a put whose first attempt was held up then succeeded, where it had ended as unknown, and a new one was still refused.
+  But only its client says how old a write is. One that claimed 3 s had all of 2,000 puts taken by full disks, which had refused all before. That spends the room that deletes need to free a disk, so it was not kept.
+  An entry that only ends the doubt would be safe, but needs a new format in the log and in sessions, and was not built.
+- *Short memory.* Ranges kept their sessions for the usual 68 s however short memory was, and new ones were [paced](bug-new-sessions-pass-the-memory.md) six times more slowly in return. A node of 128 MiB stayed at 85 MiB, but took 199,000 writes in new sessions in 25 s against 676,000, and about 157,000 of those only filled its room.
+  So any honest load of over about 2,000 new sessions a second would be slowed for good, and what nodes of 0.1.0 forward would be kept ten times as long. It was not kept.
+- *A split.* Nothing was built. Only the old range knows whether the write applied: its entry may lie before the split in a log that the new range no longer has. To hand the sessions on [is unsafe, or has every split copy them all again](sessions-and-splits.md#the-options).
 
 **Test.** The script `busy_node_refuses_in_time`, which is expected to fail.
