@@ -31,6 +31,7 @@ var (
 		{Op: Increment, Range: 9, Key: []byte("k"), Delta: -3, ID: testID},
 		{Op: Get, Range: 9, Key: []byte("k"), Options: Options{Flags: ReturnTTL}},
 		{Op: Put, Range: 9, Value: []byte("v"), Options: Options{TTL: MaxTTL, Flags: ReturnOld}, ID: testID},
+		{Op: Scan, Range: 9, Options: Options{Flags: KeysOnly}},
 		{Op: CompareAndDelete, Range: 9, Expected: []byte("e"), ID: testID},
 		{Op: Append, Range: 9, Value: []byte("v"), ID: testID},
 		{Op: Expire, Range: 9, Options: Options{TTL: -1, Flags: IfSooner}, ID: testID},

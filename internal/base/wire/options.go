@@ -73,6 +73,9 @@ const (
 	// ReturnClock has a Get read no key, and answer with Response.Clock. See AskClock.
 	ReturnClock
 
+	// KeysOnly has a Scan answer with empty values. Its sender must know that the cluster is at version 0.2.0.
+	KeysOnly
+
 	flagLimit
 )
 
@@ -88,7 +91,7 @@ func (o Options) LacksRoomFor(value []byte) bool {
 }
 
 // NeedsExpiry reports whether q is one that only a cluster of version 0.2.0 or later may take.
-// A Scan with options is a node's own, and reaches neither the log nor the network.
+// A Scan with options is made by a node, and does not reach the log. See ReturnTTL and KeysOnly.
 func (q *Request) NeedsExpiry() bool {
 	return q.Op > OrderedGet || q.Options != Options{} && q.Op != Scan
 }
@@ -100,6 +103,8 @@ func (o Options) check(op Op) error {
 	switch op {
 	case Get:
 		allowed = ReturnTTL | ReturnClock
+	case Scan:
+		allowed = KeysOnly
 	case OrderedGet:
 		allowed = ReturnTTL
 	case Put, PutIfAbsent, PutIfPresent, CompareAndSet:

@@ -170,6 +170,20 @@ func TestDBSizeCountsAFewVeryLargeValues(t *testing.T) {
 	}
 }
 
+func TestDBSizeAsksForNoValuesOnceAllNodesKnowHow(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		open(t, func(d *frontend) {
+			d.budget, d.fake.data, d.fake.upgraded = time.Minute, numberedKeys(10), upgraded
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if req.Options.Has(wire.KeysOnly) != upgraded {
+					return errors.New("wrong options")
+				}
+				return req.CheckSizes()
+			}
+		}).dial().script("DBSIZE => 10")
+	}
+}
+
 func TestDBSizeFailsIfOneStretchDoes(t *testing.T) {
 	open(t, func(d *frontend) {
 		d.fake.data = numberedKeys(100)
