@@ -1350,3 +1350,6 @@ A connection now [waits before it submits a write in a new session](bug-new-sess
 This has yet to be judged by someone other than its author.
 
 `fillBesideAHistory` takes the size of the history as an argument. Its two earlier tests pass the size that it had.
+
+## A hog on another host
+`TestAHogEvictsNoClientThatSharesItsCredential` [is no longer expected to fail](bug-clients-are-not-kept-apart.md), and is otherwise unchanged. `TestAHogEvictsNoClientThatSharesItsCredentialAndHost` carries the mark for what is left.

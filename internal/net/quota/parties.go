@@ -6,16 +6,26 @@ import "slices"
 // and a credential for clients. The Pool's lock guards it.
 type parties struct {
 	byName map[string][]*Account
+	byHost map[origin]*int // How many accounts each has.
 	count  int
 }
 
+// An origin is one host within a party.
+type origin struct{ party, host string }
+
 func (s *parties) add(a *Account, party string) {
 	if s.byName == nil {
-		s.byName = map[string][]*Account{}
+		s.byName, s.byHost = map[string][]*Account{}, map[origin]*int{}
 	}
 	a.party, a.index = party, len(s.byName[party])
 	s.byName[party] = append(s.byName[party], a)
 	s.count++
+	from := origin{party, a.host}
+	if s.byHost[from] == nil {
+		s.byHost[from] = new(int)
+	}
+	a.fromHost = s.byHost[from]
+	*a.fromHost++
 }
 
 func (s *parties) remove(a *Account) {
@@ -28,6 +38,10 @@ func (s *parties) remove(a *Account) {
 		delete(s.byName, a.party)
 	}
 	s.count--
+	*a.fromHost--
+	if *a.fromHost == 0 {
+		delete(s.byHost, origin{a.party, a.host})
+	}
 }
 
 // pick returns the account that comes first in the given order, among those of the

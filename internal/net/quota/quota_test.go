@@ -90,13 +90,22 @@ func TestALoginEvictsTheIdlestClientOfTheLargestParty(t *testing.T) {
 }
 
 func TestAHogEvictsNoClientThatSharesItsCredential(t *testing.T) {
+	p := NewPool(Limits{Connections: 6, Clients: 4})
+	modest := logIn(t, p, "shop")
+	for range 4 {
+		visit(t, p, "10.0.0.2").Authenticate("shop")
+	}
+	wantEvicted(t, []visitor{modest})
+}
+
+func TestAHogEvictsNoClientThatSharesItsCredentialAndHost(t *testing.T) {
 	if knownbug.Expect(t, "clients-are-not-kept-apart", `connections \[0\] are closed`) {
 		return
 	}
 	p := NewPool(Limits{Connections: 6, Clients: 4})
 	modest := logIn(t, p, "shop")
 	for range 4 {
-		visit(t, p, "10.0.0.2").Authenticate("shop")
+		logIn(t, p, "shop")
 	}
 	wantEvicted(t, []visitor{modest})
 }
