@@ -1353,3 +1353,6 @@ This has yet to be judged by someone other than its author.
 
 ## A hog on another host
 `TestAHogEvictsNoClientThatSharesItsCredential` [is no longer expected to fail](bug-clients-are-not-kept-apart.md), and is otherwise unchanged. `TestAHogEvictsNoClientThatSharesItsCredentialAndHost` carries the mark for what is left.
+
+## A scout from the queue
+`TestACallThatWaitsAsARangeFallsSilentIsServed` [is no longer expected to fail](bug-silent-range-takes-the-credit.md), and is otherwise unchanged. `TestARangeThatHasJustFallenSilentHoldsUpNoCall` carries the mark for what is left.

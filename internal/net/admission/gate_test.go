@@ -227,6 +227,29 @@ func TestAPartyThatFillsTheQueueGetsHalfOfTheCredit(t *testing.T) {
 	}
 }
 
+func TestAScoutIsTakenFromTheQueue(t *testing.T) {
+	g := NewGate[string]()
+	g.Advance(at(0))
+	g.Sent(AssumedShare)
+	for _, call := range []string{"a", "b", "y", "c", "z"} {
+		g.Wait(call, WriteCost, at(0))
+	}
+	want := func(now time.Duration, least, want string) {
+		t.Helper()
+		if got, _ := g.TakeScout(at(now), at(0), func(call string) bool { return call >= least }); got != want {
+			t.Fatalf("after %v the scout is %q, want %q", now, got, want)
+		}
+	}
+	want(Late-1, "y", "")
+	want(Late, "zz", "")
+	want(Late, "y", "y")
+	want(2*Late-1, "y", "")
+	want(2*Late, "y", "z")
+	if rest := g.Drain(); !slices.Equal(rest, []string{"a", "b", "c"}) {
+		t.Errorf("the queue holds %v", rest)
+	}
+}
+
 func TestScoutsGoOneAtATime(t *testing.T) {
 	g := NewGate[string]()
 	g.Advance(at(0))

@@ -16,6 +16,8 @@ type creditWait struct {
 	admitted *transport.Conn // The connection that has just given the call credit.
 	probing  bool            // The range's backoff has just let the call go.
 	exempt   bool            // The latest attempt is a scout or a retry at a silent range, and takes no credit.
+
+	bound atomic.Pointer[rangeState] // Where the call was going when it joined a queue. It may be read without the lock.
 }
 
 // cost estimates the work that the call's request makes. The call must have a home.
@@ -81,6 +83,7 @@ func (c *call) awaitCredit(t target, now clock.Time) {
 		}
 		return
 	}
+	c.credit.bound.Store(c.home)
 	queued, err := t.conn.AwaitCredit(c.credit.party, c, c.cost(), now)
 	if err != nil {
 		c.lastErr = errNoCredit
@@ -111,6 +114,9 @@ func (c *call) Admitted(conn *transport.Conn) {
 	c.credit.admitted = conn
 	c.attempt()
 }
+
+// MayScout implements transport.Applicant.
+func (c *call) MayScout() bool { return !c.ended.Load() && c.credit.bound.Load().owedSince.Load() == 0 }
 
 // Refused implements transport.Applicant. The caller of a key queue would rather be slowed
 // than refused, so its call queues again if another wait would leave it most of its time.

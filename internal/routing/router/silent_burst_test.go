@@ -28,9 +28,6 @@ func TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers(t *testing.T) {
 
 // The healthy range's only call is in the queue before any scout may go.
 func TestACallThatWaitsAsARangeFallsSilentIsServed(t *testing.T) {
-	if knownbug.Expect(t, "silent-range-takes-the-credit", "the healthy range's call failed") {
-		return
-	}
 	c, r := start(t, 3, "m")
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		return string(call.Request.Key) == "a"
@@ -45,5 +42,20 @@ func TestACallThatWaitsAsARangeFallsSilentIsServed(t *testing.T) {
 	burst()
 	if err := <-healthy; err != nil {
 		t.Errorf("the healthy range's call failed: %v", err)
+	}
+}
+
+// The range cannot be known to be silent yet, and its calls hold all the credit.
+func TestARangeThatHasJustFallenSilentHoldsUpNoCall(t *testing.T) {
+	if knownbug.Expect(t, "silent-range-takes-the-credit", "had to wait for credit") {
+		return
+	}
+	c, r := start(t, 3, "m")
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		return string(call.Request.Key) == "a"
+	})
+	useUpCredit(r, "a")
+	if healthy, _ := begin(r, increment("z"), 0); waitsForCredit(healthy) {
+		t.Error("a call to the healthy range had to wait for credit")
 	}
 }
