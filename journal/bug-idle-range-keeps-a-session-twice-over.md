@@ -8,4 +8,4 @@
 
 **Cost.** None. No format changes.
 
-**Test.** `TestASessionWhoseStampIsAheadIsForgottenWhenDue`. The seed passes too.
+**Test.** `TestASessionWhoseStampIsAheadIsForgottenWhenDue`. That seed passes too, as do 91023220 and 91043365, which failed alike.

@@ -21,3 +21,6 @@ Once, on a very busy machine, `disk-stall-two` of `tools/check` (seed 1515) saw 
 - *A split.* Nothing was built. Only the old range knows whether the write applied: its entry may lie before the split in a log that the new range no longer has. To hand the sessions on [is unsafe, or has every split copy them all again](sessions-and-splits.md#the-options).
 
 **Test.** The script `busy_node_refuses_in_time`, which is expected to fail.
+
+**An old stamp.** While memory is short, a write in doubt also ends as unknown if it got its stamp from a leader whose entries had waited for over 6 s, and commit afterwards. [That is mended once they have committed](bug-leader-that-cannot-apply-tells-an-old-clock.md).
+A later stamp before then was not tried: it would be too far ahead if those entries were lost.

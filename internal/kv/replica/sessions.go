@@ -109,7 +109,11 @@ func (r *Replica) tellClock() wire.Response {
 	if l := r.lease.Load(); l == nil || !l.confirmedAfter(now.Add(-shortRetryWindow)) {
 		return r.refusal(wire.Unavailable) // After a pause it may have been deposed long ago, and the stamp be too old for a retry.
 	}
-	return wire.Response{Clock: min(r.state.LastUse(), r.lead.origin.estimate(now)) + time.Millisecond}
+	used := r.state.LastUse()
+	if r.state.Applied < r.commit { // Others may have applied those entries, and forgotten the sessions that they used.
+		used = max(used, r.lead.origin.estimate(r.clockedAt))
+	}
+	return wire.Response{Clock: min(used, r.lead.origin.estimate(now)) + time.Millisecond}
 }
 
 // stampLead returns how far req's stamp is ahead of the range's clock, and so would have its session kept for longer.

@@ -176,3 +176,26 @@ func TestAWriteInDoubtIsNotGivenUpForItsStamp(t *testing.T) {
 		})
 	}
 }
+
+// The leader's appends are lost for longer than sessions are kept, and commit when it cannot apply them. The others
+// can, and so forget a session that was used after the last entry that the leader has applied.
+func TestALeaderThatCannotApplyDoesNotTellAnOldClock(t *testing.T) {
+	s := newStampedScript(t)
+	submit := func(at ranges.NodeID, req wire.Request) (got wire.Response) {
+		p := s.node(at).process
+		p.post(0, func() {
+			p.store.Submit(&req, func(resp wire.Response) { got = resp })
+			p.turnIn(0)
+		})
+		s.run("wait 100ms")
+		return got
+	}
+	s.run("put a one\nstall n3\nwait 2s\ndrop from=n1 type=App\nput a two & quietly\nwait 9s")
+	write := wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("b"), Deadline: clock.Never}
+	s.run("put b one & quietly\nwait 100ms\nheal\nclog n1\nwait 300ms")
+	write.ID, write.Stamp = wire.WriteID{Session: 1, Seq: 1}, submit(1, wire.AskClock(write.Range, write.Key)).Clock
+	s.run("crash n1\nlead r2 n2")
+	if got := submit(2, write); write.Stamp == 0 || got.Code != wire.OK {
+		t.Errorf("a write with the stamp %v ends as %s", write.Stamp, codeNames[got.Code])
+	}
+}
