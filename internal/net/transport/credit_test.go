@@ -121,3 +121,27 @@ func TestEveryCallerOfPingIsToldOnce(t *testing.T) {
 		told.Wait()
 	}
 }
+
+func TestAConnectionsFirstLargeCallRaisesTheOthersShare(t *testing.T) {
+	served := make(chan struct{}, 1)
+	s, addr := listen(t, nil)
+	s.Activate(Services{Self: self, Clients: serveFunc(func(who Principal, c *Call) {
+		echo(who, c)
+		served <- struct{}{}
+	})})
+	s.grantor.mu.Lock()
+	for range 100 {
+		s.grantor.pool.Heard(new(admission.Member))
+	}
+	s.grantor.periodEnds = time.Hour // So the census stands, and no ping renews the grant.
+	s.grantor.mu.Unlock()
+	req := &wire.Request{Op: wire.Put, Range: 2, Key: []byte("k"), Value: make([]byte, wire.MaxValueBytes), ID: wire.WriteID{Session: 1, Seq: 1}}
+	for connect(t, addr, nil).Send(req, clock.Now().Add(time.Hour), make(waiter, 2)) == ErrStale { // On a slow machine.
+	}
+	<-served
+	s.grantor.mu.Lock()
+	defer s.grantor.mu.Unlock()
+	if pool := &s.grantor.pool; pool.Grant().Share <= pool.BareShare() {
+		t.Errorf("the share is still %d", pool.Grant().Share)
+	}
+}
