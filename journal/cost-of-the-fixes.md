@@ -18,4 +18,20 @@ Each run grows 6 nodes to 10 under 50,000 writes and 187,500 reads a second. Non
 **The write p99 during a growth has about doubled,** from a median of 9.2 ms to 18.0. The host disturbed three of the runs, so the last pair is the fairest, and it shows the same. Writes at rest are a tenth to a fifth slower.
 The time until even, reads and CPU have not changed by more than the runs differ.
 
-The cause was not isolated. The log now [syncs its mark](bug-last-batch-rots.md), and writes a page of parity with it, which is the likeliest. Fixes after `8c3a1d7` are not in these runs.
+The cause was not isolated. The log now [syncs its mark](bug-last-batch-rots.md), and writes a page of parity with it, which is the likeliest.
+
+## With stamps
+The same comparison was repeated at `5e5ccad`, which has [stamps](stamps.md), on a host that withheld far less. No request failed. Fixes after `5e5ccad` are not in these runs.
+
+| | `127170b` | `5e5ccad` |
+|---|---|---|
+| Seconds until even | 91, 90, 91 | 90, 90, 91 |
+| Write p50 before the growth, ms | 4.1, 4.4, 4.1 | 4.8, 4.6, 4.5 |
+| Write p99 before the growth, ms | 8.3, 8.6, 7.7 | 9.9, 9.5, 9.2 |
+| Write p50 during it, ms | 4.6, 4.3, 4.4 | 5.8, 5.8, 5.7 |
+| Write p99 during it, ms | 11.2, 9.9, 9.3 | 13.6, 14.0, 12.8 |
+| Read p99 during it, ms | 5.6, 4.1, 4.2 | 4.4, 4.3, 4.3 |
+| Longest stall during it, ms | 221, 31, 55 | 39, 44, 33 |
+| Seconds for which the host withheld a core, in all | 28, 22, 9 | 10, 5, 5 |
+
+**During a growth, writes take about a third longer:** the median p50 went from 4.4 ms to 5.8, and the median p99 from 9.9 to 13.6. At rest they take a tenth longer. These figures are no worse than those of `8c3a1d7`, so this load shows no cost of stamps.
