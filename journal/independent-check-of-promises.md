@@ -1,5 +1,30 @@
 # Each promise, before and after the fixes
 
+## Three testers, at `5e5ccad`
+This is taken from their reports. Each find has its file among [the bugs](README.md#bugs), which says what became of it.
+
+| Part | Runs and finds |
+|---|---|
+| The core | 58 scenarios of `tools/check` with seed 1061427, 12.0 million operations: 12 failed, as below. Nine runs against its own model, about 2 million operations under power cuts, full and frozen disks, spoiled files and partitions, gave no wrong answer. One new bug: with two stalled disks, writes end as unknown long after the majority was lost |
+| The clients | Six new bugs: four ways for a pipelined write to pass one that got `TRYAGAIN`; SIGTERM drops the replies of applied commands; `DBSIZE` counts expired keys. Four runs under faults, and sweeps of seven Redis libraries, found nothing |
+| The operator's tools | Five new bugs, of which the first three can lose a confirmed write: a drain calls the last spare copy's node empty; `recover` passes over a silent address of a removed node; it hides the age of a replica that was set aside; an interrupted one forgets what it emptied; `wait` returns after one change of planner. Three of nine fuzz runs stopped on old values, all in spans that were marked `LEFTOVER` |
+
+Up to three of the core's clusters shared four cores, on a machine with a load of 80 to 220, so its timing is poor evidence. The program printed 38 promises as held, 23 as broken and B11 as not checked.
+
+| Failed scenario | What happened |
+|---|---|
+| `disk-old-image` | Stale reads and lost writes, as is known |
+| `disk-slow-election`, `net-needed-is-late`, `moves-needs-snapshots`, `overload-large-values` | Gaps of 8.3, 5.4, 12.2 and 17.6 s, and 16 unknown writes in the last. All are known |
+| `disk-stall-two` | One of 28 writes without a majority ended as unknown, which is the new bug |
+| `faults-grow`, `expiry` | No new connection got through the checker's proxy for over a minute. Seven keys expired late, and none early |
+| `clients-give-up`, `rolling-restart`, `moves-hot-range` | Two refusals that did not wrap the context's error; 39,442 calls of a flood refused; a gap of 1.2 s where 1 s is allowed |
+| `moves-two-faults` | A gap of 5.7 s, which was neither traced nor run again |
+
+The five scenarios of the fourth and fifth rows were run once more, with a mended proxy and the last three on cores of their own, and passed. That does not cancel their first runs.
+The tester read the record as breaking B2, B3, B4, B5, B14, B15, D1, D3, D10, D11, D16, D24, D26 and D30.
+
+A sweep of the simulator from seed 91,000,001 was stopped between 54,000 seeds and its 100,000. Six seeds failed, none with a wrong answer; see [rare silences](bug-rare-silences.md).
+
 ## The whole check, at `00fb6e0`
 An independent tester, who wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 1061228 and 0.1.0 as the old program. Nothing was run again.
 It took under 14 minutes on 32 cores, with the data in memory, on a machine that was otherwise nearly idle. The checker's own sleeps ended at most 0.15 s late.
