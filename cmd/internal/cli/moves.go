@@ -250,6 +250,10 @@ func drained(id ranges.NodeID) func(api.Status) (string, error) {
 			return successorDrained(s, s.Nodes[i])
 		case s.Nodes[i].State == api.Live:
 			return "", fmt.Errorf("someone undid the drain of %v; see `drover events`", id)
+		case s.Nodes[i].Replicas == 0 && s.Unavailable > 0:
+			return fmt.Sprintf("%v may keep a last copy: waiting for %s to serve again", id, count(s.Unavailable, "range")), nil
+		case s.Nodes[i].Replicas == 0 && s.Unhealed > 0:
+			return fmt.Sprintf("%v may keep a spare copy: waiting for %s to get 3 voters", id, count(s.Unhealed, "rebuilt range")), nil
 		}
 		return fmt.Sprintf("%v holds %d replicas; moves: %s", id, s.Nodes[i].Replicas, moveSummary(s.Moves, true)), nil
 	}

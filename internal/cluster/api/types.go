@@ -35,6 +35,9 @@ type Status struct {
 	UnderReplicated int `json:"under_replicated"` // Fewer than three voters that keep up.
 	Waiting         int `json:"waiting"`          // Replicas on live nodes that have lost their data, and wait for a copy.
 
+	// Unhealed counts the ranges that a recovery has rebuilt, and that have yet to get three voters.
+	Unhealed int `json:"unhealed,omitempty"`
+
 	Planner     ranges.NodeID `json:"planner"` // Zero when the node that answers reaches none.
 	SystemRange *Range        `json:"system_range,omitempty"`
 	Moves       MoveCounts    `json:"moves"`

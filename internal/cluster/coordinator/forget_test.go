@@ -178,3 +178,41 @@ func TestAReplicaOnAForgottenNodeIsReplaced(t *testing.T) {
 		t.Errorf("the moves are %+v", moves)
 	}
 }
+
+func TestANodeThatMayKeepASpareCopyIsNotCalledEmptyUntilRebuiltRangesHaveThreeVoters(t *testing.T) {
+	for name, test := range map[string]struct {
+		report *report.Report
+		state  api.NodeState
+	}{
+		"it is silent":      {nil, api.Suspect},
+		"it has kept files": {&report.Report{Node: 4, Run: 1, Vitals: &report.Vitals{Damage: api.Damage{Count: 1}}}, api.Draining},
+		"it keeps nothing":  {&report.Report{Node: 4, Run: 1, Vitals: &report.Vitals{}}, api.Removed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.must(r.Set(t.Context(), "dead-after", "1h"))
+			r.join(4, "addr4")
+			if test.report != nil {
+				r.reports[4] = test.report
+			}
+			rebuilt := func(after ranges.Generation, voters ...ranges.NodeID) {
+				d := ranges.InitialDescriptor(9, voters...)
+				d.Generation = ranges.Recovery(1).FirstGeneration() + after
+				r.reports[2].Routes = []ranges.Route{{Desc: d, Leader: 2, Term: 1}}
+			}
+			rebuilt(0, 2)
+			r.succeed()
+			r.pass(5 * time.Second)
+			r.must(r.Drain(t.Context(), api.DrainRequest{Node: 4}))
+			r.pass(10 * time.Second)
+			r.expectState(4, test.state)
+			if s := r.status(); s.Unavailable != 0 || s.Unhealed != 1 {
+				t.Errorf("%d ranges are unavailable, and %d unhealed", s.Unavailable, s.Unhealed)
+			}
+
+			rebuilt(9, 2, 1, 3)
+			r.pass(time.Minute)
+			r.expectState(4, api.Removed)
+		})
+	}
+}

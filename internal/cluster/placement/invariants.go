@@ -84,7 +84,7 @@ func (p *Planner) checkPeers() error {
 }
 
 func (p *Planner) checkSummary() error {
-	unavailable, underReplicated, crowded, gaps := p.unavailable, p.underReplicated, p.crowded, p.gaps
+	unavailable, underReplicated, unhealed, crowded, gaps := p.unavailable, p.underReplicated, p.unhealed, p.crowded, p.gaps
 	for _, ri := range p.ranges {
 		if ri.unavailable {
 			unavailable--
@@ -92,12 +92,16 @@ func (p *Planner) checkSummary() error {
 		if ri.underReplicated {
 			underReplicated--
 		}
+		if ri.unhealed {
+			unhealed--
+		}
 		crowded[ri.crowding]--
 		gaps -= gap(ri.Desc)
 	}
 	crowded[0] = 0 // It is only ever counted down, by ranges that are classified for the first time.
-	if unavailable != 0 || underReplicated != 0 || crowded != [len(crowded)]int{} || gaps != 0 {
-		return fmt.Errorf("the summary is off by %d unavailable, %d under-replicated, %v crowded and %#x in gaps", unavailable, underReplicated, crowded, gaps)
+	if unavailable != 0 || underReplicated != 0 || unhealed != 0 || crowded != [len(crowded)]int{} || gaps != 0 {
+		return fmt.Errorf("the summary is off by %d unavailable, %d under-replicated, %d unhealed, %v crowded and %#x in gaps",
+			unavailable, underReplicated, unhealed, crowded, gaps)
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ const (
 //
 // Invariants, which CheckInvariants checks along with those of rangeInfo:
 //  1. nodes is sorted by ID, and holds the same nodes as byID.
-//  2. unavailable, underReplicated, crowded and gaps are the sums over all ranges.
+//  2. unavailable, underReplicated, unhealed, crowded and gaps are the sums over all ranges.
 type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
@@ -70,6 +70,7 @@ type Planner struct {
 
 	running, reserved, transfers int // Pending moves, follow-up moves, and pending leadership transfers.
 	unavailable, underReplicated int
+	unhealed                     int
 	done                         int
 	mostLacking                  Fractions // The most that nodes have lacked since the moves under way began.
 

@@ -42,6 +42,7 @@ type rangeInfo struct {
 	restUntil clock.Time // No operation for the sake of balance before this.
 
 	unavailable, underReplicated bool  // As counted in the Summary.
+	unhealed                     bool  // Likewise.
 	crowding                     uint8 // As counted in Planner.crowded, or zero.
 	queue                        queueID
 	element                      *list.Element
