@@ -160,17 +160,30 @@ func (c *census) checkGiven(given []api.GivenAddress, self string) error {
 	return nil
 }
 
-// checkUnknown fails if nobody answers at a given address that the member list lacks. Without a system
-// range the list may be old, and a node that has joined since may be there, with later writes.
-func (c *census) checkUnknown(ctx context.Context, env Env, given []api.GivenAddress) error {
+// checkUnknown fails if nobody answers at a given address, unless it is that of a survivor or of a store that this run
+// takes for lost. Without a system range the list may be old, and a node that has joined since may be there, with later
+// writes. So may one that the list has as removed, if its drain was undone.
+func (c *census) checkUnknown(ctx context.Context, env Env, req api.RecoverRequest) error {
+	given, accounted := req.Given, map[string]bool{}
+	for _, name := range req.Lost {
+		accounted[name.Addr] = true
+	}
+	for _, m := range c.Members.Members {
+		named := slices.ContainsFunc(req.Lost, func(name api.NodeName) bool {
+			return name.ID == m.ID || name.Addr != "" && (name.Addr == m.RESP || name.Addr == m.HTTP)
+		})
+		if named || slices.Contains(c.lost, m.ID) || slices.Contains(c.Answer, m.ID) {
+			accounted[m.Addr] = true
+		}
+	}
 	return env.Each(len(given), func(i int) error {
 		addr := given[i].Addr
-		if given[i].Node != 0 || slices.ContainsFunc(c.Members.Members, func(m membership.Member) bool { return m.Addr == addr }) {
+		if given[i].Node != 0 || accounted[addr] {
 			return nil
 		} else if _, err := env.Hello(ctx, addr); err == nil {
 			return nil
 		}
-		return api.Errorf(api.Refused, "there is no answer from %s, and the survivors know of no node there: it may have joined while they were away, "+
+		return api.Errorf(api.Refused, "there is no answer from %s, and the survivors know of no node in service there: one may have joined while they were away, "+
 			"and have later writes. Start it with its directory, or if it is gone for good, leave it out of --addr", addr)
 	})
 }

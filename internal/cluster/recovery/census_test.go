@@ -166,3 +166,25 @@ func TestTheNumberOfAnInterruptedRecoveryIsNotUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+// The machine may have come back into service while the survivors were away.
+func TestASilentAddressIsNotPassedOverForAStoreThatWasGivenUpThere(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	for _, gone := range []membership.Member{{Removed: true}, {Retired: true}} {
+		gone.ID, gone.Token, gone.Addr, gone.RESP = 3, 3, "c", "c-resp"
+		list := membership.Alone(7, self).Next()
+		list.Register(2, membership.Contact{Addr: "b"})
+		list.Insert(gone)
+		env := loneNode{t: t, info: nodeInfo{Self: self, Members: list}}
+		for name, refused := range map[api.NodeName]bool{{ID: 2}: true, {ID: 3}: false, {Addr: "c"}: false, {Addr: "c-resp"}: false} {
+			req := api.RecoverRequest{Lost: []api.NodeName{{ID: 2}, name}, Given: []api.GivenAddress{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}}}
+			c, err := takeCensus(t.Context(), env, "a", req)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := c.checkUnknown(t.Context(), env, req); (err != nil) != refused {
+				t.Errorf("with %+v listed, and %+v as lost: %v", gone, req.Lost, err)
+			}
+		}
+	}
+}
