@@ -13,6 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
 )
 
 // A loneNode reaches only itself. It fails the test if it is asked to change anything.
@@ -185,6 +186,35 @@ func TestASilentAddressIsNotPassedOverForAStoreThatWasGivenUpThere(t *testing.T)
 			if err := c.checkUnknown(t.Context(), env, req); (err != nil) != refused {
 				t.Errorf("with %+v listed, and %+v as lost: %v", gone, req.Lost, err)
 			}
+		}
+	}
+}
+
+// A fencedNode is a loneNode that leads a working system range, and has a replica of the other keys.
+type fencedNode struct {
+	growingNode
+	desc *ranges.Descriptor
+}
+
+func (n *fencedNode) Call(ctx context.Context, addr string, req Request, timeout time.Duration) ([]byte, error) {
+	switch req.Method {
+	case methodProbe.name:
+		return encode(probeResult{Working: []*ranges.Descriptor{{ID: ranges.SystemRange}}})
+	case methodInventory.name:
+		return encode(inventory{Copies: []plan.Copy{{Place: plan.Place{Node: 1}, Desc: n.desc}}})
+	}
+	return n.growingNode.Call(ctx, addr, req, timeout)
+}
+
+func TestAReplicaThatAnEarlierRecoverySetAsideIsALeftover(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	info := nodeInfo{Self: self, Members: membership.Alone(7, self).Next(), Fences: ranges.Fences{{Recovery: 1, Spans: ranges.Spans{{}}}}}
+	for generation, want := range map[ranges.Generation]bool{5: true, ranges.Recovery(1).FirstGeneration(): false} {
+		env := &fencedNode{desc: &ranges.Descriptor{ID: 9, Generation: generation}}
+		env.loneNode = loneNode{t: t, info: info}
+		report, err := Run(t.Context(), env, "a", api.RecoverRequest{}, time.Time{})
+		if err != nil || len(report.Spans) != 1 || report.Spans[0].Leftover != want {
+			t.Errorf("from a copy of generation %d, the plan is %+v, %v", generation, report.Spans, err)
 		}
 	}
 }
