@@ -204,8 +204,12 @@ func printSpans(w io.Writer, r api.Recovery, headings map[api.Remedy]string) {
 			}
 		}
 		for _, s := range r.Interrupted {
-			if remedy == api.Rebuilt {
-				lines = append(lines, fmt.Sprintf("  %v\talready, by a recovery that was interrupted", s.Span()))
+			if s.Remedy == remedy {
+				text := "already, by a recovery that was interrupted"
+				if s.Range != 0 || remedy == api.Emptied {
+					text += ", from " + describeFate(s)
+				}
+				lines = append(lines, fmt.Sprintf("  %v\t%s", s.Span(), text))
 			}
 		}
 		if len(lines) > 0 {

@@ -45,9 +45,9 @@ type Recovery struct {
 	System  *DeadSpan  `json:"system,omitempty"`
 	Spans   []DeadSpan `json:"spans"` // All other user keys, in order.
 
-	// Interrupted are the keys that earlier recoveries rebuilt, without getting to say so.
+	// Interrupted are the keys that earlier recoveries rebuilt or emptied, without getting to say so.
 	// Like Spans, they may have lost their latest writes.
-	Interrupted []KeySpan `json:"interrupted,omitempty"`
+	Interrupted []DeadSpan `json:"interrupted,omitempty"`
 
 	Notes []string `json:"notes,omitempty"` // About kept files that could not be read.
 

@@ -102,9 +102,9 @@ func (a *archives) withLog(dir string, f func(*raftlog.Remains) error) error {
 	return f(a.logs[dir])
 }
 
-func with[V any](m map[string]V, key string, value V) map[string]V {
+func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
 	if m == nil {
-		m = map[string]V{}
+		m = map[K]V{}
 	}
 	m[key] = value
 	return m

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -34,7 +36,10 @@ func (r *run) report(s *diagnosis) api.Recovery {
 		report.Spans = append(report.Spans, span)
 		counts[span.Remedy]++
 	}
-	report.Rebuilt, report.Emptied, report.Missing = counts[api.Rebuilt]+len(report.Interrupted), counts[api.Emptied], counts[api.Missing]
+	for _, span := range report.Interrupted {
+		counts[span.Remedy]++
+	}
+	report.Rebuilt, report.Emptied, report.Missing = counts[api.Rebuilt], counts[api.Emptied], counts[api.Missing]
 
 	// A crash during a recovery can leave a log of a replaced range that no fence names, and that waits for ever.
 	leftOver := len(s.dead.Spans) == 0 && slices.ContainsFunc(s.dead.Ranges, func(id ranges.RangeID) bool { return !s.fences.Lists(id) })
@@ -45,7 +50,7 @@ func (r *run) report(s *diagnosis) api.Recovery {
 // fencedBefore returns the keys that earlier recoveries found dead. It lists separately the keys of
 // interrupted recoveries, which have left no record. Of those it lists only the ones that work again,
 // since the rest are still dead, and so are in this recovery's own report.
-func (r *run) fencedBefore(s *diagnosis) (recorded, interrupted []api.KeySpan) {
+func (r *run) fencedBefore(s *diagnosis) (recorded []api.KeySpan, interrupted []api.DeadSpan) {
 	var old, recent []ranges.Span
 	for _, f := range s.fences {
 		if f.Recovery <= r.Members.LastRecovery() {
@@ -58,12 +63,38 @@ func (r *run) fencedBefore(s *diagnosis) (recorded, interrupted []api.KeySpan) {
 		recorded = append(recorded, api.KeySpanOf(span))
 	}
 	working := s.dead.Spans.Complement()
+	var rebuilt ranges.Spans
 	for _, span := range ranges.Union(recent...) {
-		for _, part := range working.Within(span) {
-			interrupted = append(interrupted, api.KeySpanOf(part))
-		}
+		rebuilt = append(rebuilt, working.Within(span)...)
 	}
-	return recorded, interrupted
+	return recorded, r.fatesOf(rebuilt)
+}
+
+// fatesOf says what interrupted recoveries did to some keys. The last one that found a key dead has made
+// the range that holds it, and saved its report first. A key that no surviving report has counts as rebuilt.
+func (r *run) fatesOf(rest ranges.Spans) (fates []api.DeadSpan) {
+	reports := map[ranges.Recovery][]api.DeadSpan{}
+	for _, node := range r.survivors {
+		maps.Copy(reports, node.Unrecorded)
+	}
+	for _, number := range slices.Backward(slices.Sorted(maps.Keys(reports))) {
+		told := rest.Complement()
+		for _, fate := range reports[number] {
+			if fate.Remedy == api.Missing || number <= r.Members.LastRecovery() {
+				continue
+			}
+			for _, part := range rest.Within(fate.Span()) {
+				fate.KeySpan = api.KeySpanOf(part)
+				fates, told = append(fates, fate), append(told, part)
+			}
+		}
+		rest = ranges.Union(told...).Complement()
+	}
+	for _, span := range rest {
+		fates = append(fates, api.DeadSpan{KeySpan: api.KeySpanOf(span), Remedy: api.Rebuilt})
+	}
+	slices.SortFunc(fates, func(a, b api.DeadSpan) int { return cmp.Compare(a.Start, b.Start) })
+	return fates
 }
 
 func describeStretch(stretch plan.Stretch, logs map[ranges.RangeID][]plan.Log, allowEmpty bool) api.DeadSpan {

@@ -52,6 +52,8 @@ type Disk interface {
 	SaveFences(ranges.Fences) error
 	// SaveReport keeps a recovery's report for people.
 	SaveReport(api.Recovery) error
+	// Report returns one that was saved.
+	Report(ranges.Recovery) (api.Recovery, error)
 
 	KeptFiles
 }
@@ -102,6 +104,8 @@ type nodeInfo struct {
 	Fences ranges.Fences
 	Named  []ranges.NodeID  // The nodes that appear in any descriptor that it has.
 	Held   []ranges.RangeID // The ranges of which it has a log or data.
+
+	Unrecorded map[ranges.Recovery][]api.DeadSpan // What the recoveries that have left no record set out to do.
 }
 
 func (s *Survivor) describeNode(ctx context.Context, _ none) (nodeInfo, error) {
@@ -150,7 +154,19 @@ func (s *Survivor) describeNode(ctx context.Context, _ none) (nodeInfo, error) {
 	}
 	slices.Sort(r.Named)
 	r.Fences, r.Held, r.Named = fences, held, slices.Compact(r.Named)
+	for _, f := range fences {
+		if r.Members == nil || f.Recovery > r.Members.LastRecovery() {
+			r.addUnrecorded(s.host.Report(f.Recovery))
+		}
+	}
 	return r, nil
+}
+
+// addUnrecorded does without a report that does not read. Its run may not have got that far, and no recovery must stop for it.
+func (r *nodeInfo) addUnrecorded(report api.Recovery, err error) {
+	if err == nil {
+		r.Unrecorded = with(r.Unrecorded, report.Number, report.Spans)
+	}
 }
 
 // reach returns who answers at each of some addresses. A store that is cut off from one node may not

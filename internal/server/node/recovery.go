@@ -69,6 +69,11 @@ func (d recoveryDisk) SaveReport(report api.Recovery) error {
 	return err
 }
 
+func (d recoveryDisk) Report(number ranges.Recovery) (report api.Recovery, err error) {
+	err = d.dir.LoadReport(fmt.Sprint("recovery-", number), &report)
+	return report, err
+}
+
 // Kept names directories relative to the node's own.
 func (d recoveryDisk) Kept(cluster wire.ClusterID) (recovery.Kept, error) {
 	var logs []string

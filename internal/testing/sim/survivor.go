@@ -216,6 +216,10 @@ func (s survivor) Bar() ranges.Bar                               { return s.bar 
 func (s survivor) Retired() ranges.NodeID                        { return 0 }
 func (s survivor) SaveReport(api.Recovery) error                 { return nil }
 
+func (s survivor) Report(ranges.Recovery) (api.Recovery, error) {
+	return api.Recovery{}, errors.New("a simulated node keeps no reports")
+}
+
 func (s survivor) Enrol(context.Context, *membership.List) error {
 	return errors.New("a simulated node never waits to join")
 }

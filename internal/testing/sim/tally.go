@@ -214,8 +214,8 @@ func (c *cluster) reach(r *rangeLedger, applied ranges.Index, key []byte, logs [
 func (t *tally) check(report api.Recovery) {
 	c := t.c
 	c.runFor(2 * time.Second) // The last writes end.
-	listed := slices.Concat(report.Interrupted, report.EarlierSpans)
-	for _, span := range report.Spans {
+	listed := slices.Clone(report.EarlierSpans)
+	for _, span := range slices.Concat(report.Interrupted, report.Spans) {
 		listed = append(listed, span.KeySpan)
 	}
 	open := len(t.counters)
