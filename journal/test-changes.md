@@ -1356,3 +1356,10 @@ This has yet to be judged by someone other than its author.
 
 ## A scout from the queue
 `TestACallThatWaitsAsARangeFallsSilentIsServed` [is no longer expected to fail](bug-silent-range-takes-the-credit.md), and is otherwise unchanged. `TestARangeThatHasJustFallenSilentHoldsUpNoCall` carries the mark for what is left.
+
+## The proxy of `tools/check`, and a context that ends late
+For each new connection the proxy searched all nodes' descriptors, one connection at a time, and on busy cores never caught up. One search now serves all that were waiting when it began. No limit, load or seed has changed.
+An independent check judged that as strict: a search counts only for connections that were open before it began, so a cut still holds every link between nodes. Of 2,800 connections from four processes, both versions gave each to its owner. The longest wait fell from 19 s to 0.17 s.
+
+`clients-give-up` asked whether a call's context had ended only after it had recorded the call, and so blamed a refusal that came first. It now asks as the call returns, and takes a deadline that has passed for an end.
+The tester who found that proposed it, and that check wrote it. These lines have yet to be judged by a third.
