@@ -13,3 +13,6 @@ After a renewal in time, links are dialed again at the old expiry, and a snapsho
 Each TLS connection has a timer that fires every 3 s.
 
 **Test.** `TestALinkEndsWithItsCertificate`, `TestALinkEndsWithItsAuthority`, `TestWhatANodeHasDialedEndsWithItsAuthority` and `TestAConnectionEndsWithItsAuthority`.
+
+**Independent test.** A tester ran 18 Redis counters on three real nodes. A renewal left no gap over 0.3 s at the old expiry (1.0 s beside two nodes of 0.1.0), and a change of authority by the documents none over 0.5 s. No count was wrong.
+After a missed renewal the cluster stopped, and answered within 2 s of getting new files. [A half-copied `ca.crt` closed links](bug-half-copied-authorities-close-links.md), which is mended.

@@ -111,6 +111,33 @@ func TestReloadTakesGoodFilesAndSurvivesBadOnes(t *testing.T) {
 	})
 }
 
+func TestHalfCopiedAuthoritiesAreIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, next := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
+		node, peer := old.keyring("n", Node), next.keyring("n", Node)
+		both := append(must(os.ReadFile(filepath.Join(node.dir, caFile))), must(os.ReadFile(filepath.Join(peer.dir, caFile)))...)
+		write := func(k *Keyring, authorities []byte) {
+			must(0, os.WriteFile(filepath.Join(k.dir, caFile), authorities, 0o600))
+			time.Sleep(recheckAfter)
+		}
+		write(peer, both)
+		for _, missing := range []int{0, 10, len(both) / 4} {
+			write(node, both[:len(both)-missing])
+			if err := shake(peer.Dialing(), node.Serving()); err != nil {
+				t.Errorf("without the last %d bytes: %v", missing, err)
+			}
+		}
+
+		restarted := must(Open(node.dir, nil))
+		before := restarted.Certificate()
+		old.keyring("n", Node)
+		write(node, both[:len(both)-len(both)/4])
+		if restarted.Certificate().Equal(before) {
+			t.Error("a node that has started with such a file takes no renewal")
+		}
+	})
+}
+
 func TestAClientTakesARenewalWithALowerRole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ca := must(NewAuthority(t.TempDir()))
