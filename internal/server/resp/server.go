@@ -81,6 +81,9 @@ type Config struct {
 	Quota        *quota.Pool   // Bounds the connections, and the commands and replies that they hold.
 	Observe      func(Replies) // Is told of replies as they leave, concurrently. It must not block.
 	Connections  *atomic.Int64 // Is kept at the number of open connections.
+
+	// StopBy says, once serving has ended, until when clients may take their replies. They have at least a command's time.
+	StopBy func() time.Time
 }
 
 // limits are the bounds that tests shrink.
@@ -120,6 +123,9 @@ func newServer(cfg Config) *server {
 	}
 	if cfg.Connections == nil {
 		cfg.Connections = new(atomic.Int64)
+	}
+	if cfg.StopBy == nil {
+		cfg.StopBy = time.Now
 	}
 	return &server{
 		Config: cfg, matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), counting: make(chan struct{}, countingTurns),
