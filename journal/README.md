@@ -373,6 +373,10 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [An old disk serves although a peer that saw it is up](bug-witness-is-not-asked.md)
 - [A planner that woke from a pause called a sick cluster healthy](bug-woken-planner-calls-healthy.md)
 - [A write in doubt could end as unknown before its 5 s were over](bug-short-retention-lacks-a-margin.md)
+- [A write that waited in the socket behind a full pipeline passed one that got `TRYAGAIN`](bug-write-behind-a-full-pipeline-passes.md)
+- [A pipelined write passed a `GETSET` that had waited for room, and got `TRYAGAIN`](bug-write-passes-a-getset-without-room.md)
+- [A write that arrived while its node was paused passed one that then got `TRYAGAIN`](bug-write-passes-after-a-pause.md)
+- [Under TLS, a write passed a large `SET` that was refused for lack of memory](bug-tls-write-passes-a-large-set.md)
 - [A pipelined write passes a `DEL` of several keys that gets `TRYAGAIN`](bug-write-passes-a-refused-del.md)
 - [Writes of a Redis pipeline passed earlier ones of their key that got `TRYAGAIN`](bug-writes-pass-a-refused-one.md)
 - [An address that was heard while there was no planner is kept for ever](bug-wrong-address-is-kept.md)

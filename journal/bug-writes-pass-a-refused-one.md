@@ -10,7 +10,7 @@ A command that the parser refused had no keys, and one that waited for a startin
 **Fix.** A write that gets `TRYAGAIN` puts its keys in doubt on its connection, as one that gets `UNKNOWN` does.
 - That includes a write which is refused for one of its keys, and one for which there is no memory: the parser shows each argument as it skips it.
 - Silence ends a doubt only once the client has been sent every refusal of the key, and not just the first.
-- A client that has never been seen to pipeline may repeat a refused write at once. If the reader was waiting for credit, and so could not have seen it, it must first find the socket empty.
+- A client that has never been seen to pipeline may repeat a refused write at once. The node [asks the socket](bug-write-passes-a-getset-without-room.md) whether anything had come before the reply left.
 - Any number of writes can be refused in a moment, so a connection keeps 32 KiB of keys, and the rest in a Bloom filter of 32 KiB.
 - A write that is refused before it is pushed breaks its key queue, and a starting node lets a refusal finish before it starts the next command.
 
