@@ -29,6 +29,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 
 ### Open
 - [Writers of large values starved a client with small ones](bug-large-writers-starve-a-light-client.md)
+- [`DBSIZE` counts expired keys until their range is swept (open)](bug-dbsize-counts-expired-keys.md)
 - [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)
 - [An overload that overflows the queues between nodes deposes leaders](bug-full-queues-depose-leaders.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
