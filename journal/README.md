@@ -80,6 +80,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 ### Fixed
 - [A half-copied `ca.crt` closed a node's links](bug-half-copied-authorities-close-links.md)
 - [SIGTERM dropped the replies to commands that it had applied](bug-stop-drops-replies.md)
+- [A new planner called the cluster healthy while a voter waited for a snapshot](bug-new-planner-vouches-for-a-voter.md)
 - [A leader that could not apply its entries gave out a stamp that was too old, and a write ended as unknown](bug-leader-that-cannot-apply-tells-an-old-clock.md)
 - [After an interrupted `recover --allow-empty`, the record said that nothing became empty](bug-record-hides-an-emptied-span.md)
 - [The plan of `recover` did not warn of a replica that an earlier recovery had set aside](bug-plan-hides-the-age-of-a-fenced-copy.md)

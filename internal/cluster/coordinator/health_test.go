@@ -215,3 +215,29 @@ func TestAnUnprovenVoterIsTimedAcrossPlanners(t *testing.T) {
 		}
 	}
 }
+
+// n3 was away, and comes back as the planner and the leader change. No planner has heard that it needs a snapshot.
+func TestANewPlannerDoesNotVouchForAnUnprovenVoter(t *testing.T) {
+	r := newRig(t)
+	r.succeed()
+	r.lead(1, 2, health.OK, health.Unproven)
+	for range 2 {
+		r.pass(time.Second)
+		if r.status().Settled() {
+			t.Fatal("`wait` would return")
+		}
+	}
+	r.lead(1, 2, health.OK, health.NeedsSnapshot)
+	r.pass(time.Second)
+	if s := r.status(); s.Stale != "" || s.UnderReplicated != 1 {
+		t.Errorf("with a verdict: %+v", s)
+	}
+	// Once the voter has proved itself, another election changes nothing.
+	for i, third := range []health.Verdict{health.OK, health.Unproven} {
+		r.lead(2, ranges.Term(3+i), health.OK, third)
+		r.pass(time.Second)
+		if s := r.status(); !s.Settled() {
+			t.Errorf("with the voter %v: %+v", third, s)
+		}
+	}
+}

@@ -85,7 +85,11 @@ func (p *Planner) checkPeers() error {
 
 func (p *Planner) checkSummary() error {
 	unavailable, underReplicated, unhealed, crowded, gaps := p.unavailable, p.underReplicated, p.unhealed, p.crowded, p.gaps
+	unjudged := p.unjudged
 	for _, ri := range p.ranges {
+		if ri.unjudged {
+			unjudged--
+		}
 		if ri.unavailable {
 			unavailable--
 		}
@@ -99,9 +103,9 @@ func (p *Planner) checkSummary() error {
 		gaps -= gap(ri.Desc)
 	}
 	crowded[0] = 0 // It is only ever counted down, by ranges that are classified for the first time.
-	if unavailable != 0 || underReplicated != 0 || unhealed != 0 || crowded != [len(crowded)]int{} || gaps != 0 {
-		return fmt.Errorf("the summary is off by %d unavailable, %d under-replicated, %d unhealed, %v crowded and %#x in gaps",
-			unavailable, underReplicated, unhealed, crowded, gaps)
+	if unavailable != 0 || underReplicated != 0 || unhealed != 0 || unjudged != 0 || crowded != [len(crowded)]int{} || gaps != 0 {
+		return fmt.Errorf("the summary is off by %d unavailable, %d under-replicated, %d unhealed, %d unjudged, %v crowded and %#x in gaps",
+			unavailable, underReplicated, unhealed, unjudged, crowded, gaps)
 	}
 	return nil
 }

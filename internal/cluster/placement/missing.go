@@ -167,6 +167,18 @@ func (p *Planner) timeUnproven(ri *rangeInfo, verdicts ranges.NodeVerdicts) rang
 	return verdicts
 }
 
+// countUnjudged follows a report of ri. An Unproven voter keeps its earlier verdict, but a new planner has
+// none. So it cannot vouch for a range until one report has had a verdict on each voter, or on its node.
+func (p *Planner) countUnjudged(ri *rangeInfo) {
+	if ri.judged || ri.leader == nil {
+		return
+	}
+	ri.judged = !slices.ContainsFunc(ri.Voters, func(v ranges.NodeVerdict) bool {
+		return v.Verdict == health.Unproven && ri.leader.verdicts.On(v.Node) == health.OK
+	})
+	recount(&p.unjudged, &ri.unjudged, !ri.judged)
+}
+
 // findAbsences brings those of ri up to date.
 func (p *Planner) findAbsences(ri *rangeInfo) {
 	var found []absence

@@ -26,7 +26,7 @@ const (
 //
 // Invariants, which CheckInvariants checks along with those of rangeInfo:
 //  1. nodes is sorted by ID, and holds the same nodes as byID.
-//  2. unavailable, underReplicated, unhealed, crowded and gaps are the sums over all ranges.
+//  2. unavailable, underReplicated, unhealed, unjudged, crowded and gaps are the sums over all ranges.
 type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
@@ -71,6 +71,7 @@ type Planner struct {
 	running, reserved, transfers int // Pending moves, follow-up moves, and pending leadership transfers.
 	unavailable, underReplicated int
 	unhealed                     int
+	unjudged                     int
 	done                         int
 	mostLacking                  Fractions // The most that nodes have lacked since the moves under way began.
 
@@ -151,6 +152,7 @@ func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
 		if r.Desc.Generation == ri.Desc.Generation && r.Leader == ri.Leader {
 			ri.Bytes, ri.Stuck = max(r.Bytes, 0), r.Stuck
 			ri.Voters, ri.reportedBy = p.timeUnproven(ri, r.Voters), ri.leader
+			p.countUnjudged(ri)
 			p.setRates(ri, r.WritesPerS, r.ReadsPerS)
 		}
 	})
@@ -166,7 +168,7 @@ func (p *Planner) SetRoute(now clock.Time, r ranges.Route) {
 func (p *Planner) rangeInfo(id ranges.RangeID) *rangeInfo {
 	ri := p.ranges[id]
 	if ri == nil {
-		ri = &rangeInfo{}
+		ri = &rangeInfo{judged: p.wasComplete} // A later one is a part of a split.
 		p.ranges[id] = ri
 		if id == ranges.SystemRange {
 			p.system = ri

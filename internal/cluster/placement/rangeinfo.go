@@ -26,9 +26,10 @@ type rangeInfo struct {
 	slots  [ranges.Copies + 1]int32 // The range's index in each node's ranges.
 	leader *node                    // Nil unless the reported leader has a replica.
 
-	reportedBy *node // The leader that Voters came from.
-	absences   []absence
-	unproven   map[ranges.NodeID]clock.Time // Since when each report has had the voter there as other than OK.
+	reportedBy       *node // The leader that Voters came from.
+	absences         []absence
+	unproven         map[ranges.NodeID]clock.Time // Since when each report has had the voter there as other than OK.
+	judged, unjudged bool                         // See countUnjudged. Neither holds before the first report.
 
 	demand
 
