@@ -78,6 +78,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [With two stalled disks, writes ended as unknown long after the majority was lost](bug-stalled-majority-holds-a-write.md)
 - [A half-copied `ca.crt` closed a node's links](bug-half-copied-authorities-close-links.md)
 - [SIGTERM dropped the replies to commands that it had applied](bug-stop-drops-replies.md)
 - [A new planner called the cluster healthy while a voter waited for a snapshot](bug-new-planner-vouches-for-a-voter.md)

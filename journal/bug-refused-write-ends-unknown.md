@@ -8,7 +8,7 @@
 
 Over 65,536 callers that retry at once, at one node, can keep their own client that busy.
 
-Once, on a very busy machine, `disk-stall-two` of `tools/check` (seed 1515) saw one Redis write of 25 end so, 12 s after two disks had frozen. That was not traced.
+Once, `disk-stall-two` of `tools/check` (seed 1515) saw one Redis write of 25 end so, 12 s after two disks had frozen. [That had a cause of its own, which is mended](bug-stalled-majority-holds-a-write.md).
 
 **Cause.** Without an answer, a client cannot know that its write was not applied. So the error is true, but the caller cannot simply retry.
 

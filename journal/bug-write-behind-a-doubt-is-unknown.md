@@ -15,4 +15,4 @@ Writes that are pipelined behind a write whose own outcome is still open [end wi
 
 **Independent test.** The test fails with the fix undone. On real nodes, 32 connections sent pipelines while the majority was paused, killed or cut off. Of 58,000 replies 1,322 were `UNKNOWN`; no write was out of order or applied twice, and no connection hung.
 In one round of ten, where the majority ran for a few milliseconds every 1.7 s, writes behind a doubt took up to 5 s to be answered, not 2.5. The likely cause is that the unsent write gets its time anew when the node's own read succeeds. That [was mended](bug-write-behind-a-doubt-gets-more-time.md) afterwards.
-The checks `pipeline-refused`, `no-majority` and `disk-stall-two-busy` held. `disk-stall-two` failed, with seed 1515: one Redis write of 25, sent 12 s after two disks froze, was unknown and not refused. Its cause was not found.
+The checks `pipeline-refused`, `no-majority` and `disk-stall-two-busy` held. `disk-stall-two` failed, with seed 1515: one Redis write of 25, sent 12 s after two disks froze, was unknown and not refused. [Its cause was found later](bug-stalled-majority-holds-a-write.md).

@@ -27,6 +27,30 @@ func TestRefusedWriteIsNotResentAtTheLastMoment(t *testing.T) {
 	}
 }
 
+// Nodes whose disks have stalled say only that they do not lead.
+func TestAnUnavailableRangeKeepsItsReserveWhoeverRefusesLast(t *testing.T) {
+	t.Parallel()
+	_, r := start(t, 3)
+	mustDo(t, r, increment("a"))
+	home, _ := r.table.find([]byte("a"), false)
+	from := home.choose(0)
+	isLate := func(answers ...wire.Response) bool {
+		for _, resp := range answers {
+			home.learn(from, &resp)
+		}
+		c := &call{req: increment("a"), home: home, lastErr: refusal{code: wire.NotLeader}, until: clock.Now().Add(time.Minute), spare: time.Hour}
+		return c.late()
+	}
+	down, notLeader := wire.Response{Code: wire.Unavailable}, wire.Response{Code: wire.NotLeader}
+	elected := wire.Response{Code: wire.NotLeader, Route: &ranges.Route{Desc: home.desc.Load(), Leader: 2, Term: 1000}}
+	if !isLate(down, notLeader) {
+		t.Error("a write would be sent again with less than its reserve left")
+	}
+	if isLate(down, wire.Response{Code: wire.OK}, notLeader) || isLate(down, elected) {
+		t.Error("a write would give up early on a range that is back")
+	}
+}
+
 // A timeout of zero or less means a minute, so a deadline that has passed must not become one.
 func TestWriteIsNotSentAfterItsDeadline(t *testing.T) {
 	t.Parallel()

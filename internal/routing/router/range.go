@@ -51,6 +51,7 @@ type rangeState struct {
 	// gets favor popular keys, which say nothing of the rows that a scan meets.
 	getRowBytes, scanRowBytes atomic.Int64
 	replaced                  atomic.Bool // A recovery has given its keys to new ranges, so it will never answer again.
+	unavailable               atomic.Bool // A replica has said so, and there has been neither news nor a final answer since.
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
 	owedSince    atomic.Int64 // A clock.Time: when the first call since the last final answer was sent, or zero.
@@ -247,6 +248,9 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, new
 			s.leader = node
 		}
 	}
+	if down := resp.Code == wire.Unavailable; down != s.unavailable.Load() && (down || news || resp.Code.Final()) {
+		s.unavailable.Store(down)
+	}
 	switch {
 	case news:
 		freed = s.pop(len(s.queue))
@@ -264,6 +268,7 @@ func (s *rangeState) update(route ranges.Route) (freed []*call) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.merge(route) {
+		s.unavailable.Store(false)
 		return s.pop(len(s.queue))
 	}
 	return nil
