@@ -12,3 +12,6 @@ Any later offer was admitted at once. The members were still asked, but their an
 **Cost.** Until an upgrade is finished, such a later snapshot also begins 0.2 to 1.5 s later.
 
 **Test.** `TestALaterSnapshotWaitsForAnAnswerOfItsOwn`. `TestRareOffersAreNotRefusedForEver` guards the doubling.
+
+**Independent test.** The first test fails without the fix. An independent tester had a real node need 20 snapshots under writes before an upgrade was finished, from 0.1.0 and from this version, while one sender was killed, and one of 0.1.0 paused for 12 s.
+It caught up both times, no write was lost, and the replicas agreed. A fork between two offers was not tried.

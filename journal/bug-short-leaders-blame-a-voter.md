@@ -18,3 +18,6 @@ A voter still counts as missing if no leader hears it acknowledge an entry for 4
 The simulator can bring that about, by handing the leadership over four times a second.
 
 **Test.** The scripts `status_spares_a_late_voter_across_leaders` and `status_spares_a_late_voter_across_moves`, one for each part.
+
+**Independent test.** Both scripts fail with the fix undone. An independent tester repeated the real case. It passed with syncs of 100, 300 and 500 ms. With 700 ms the voter was missing for a few seconds at a time, in 3 runs of 3, and not without the moves.
+In one it was waiting for a snapshot. `wait` returned within 7 s of the moves' end. The tester judged that what is left breaks no promise: such a voter is in no majority, so `status` is right not to count on it, and the range serves.

@@ -18,3 +18,6 @@ While planners keep changing too, a node's other such voters are found one after
 
 **Independent test,** before the time was saved. The first script fails with the fix undone. An independent tester tried 61 idle ranges on real nodes, with rolling and whole restarts, also beside 0.1.0, and 234 moves of a leader in 30 s.
 No voter was blamed for not acknowledging, and `wait` always returned within 4 s. But [a sound voter counted as missing](bug-short-leaders-blame-a-voter.md) while leaders changed faster than it answered.
+
+After the time was saved, another tester restarted four real nodes with 61 ranges in turn, all at once, and by killing the planner, also beside 0.1.0 and going back to it. No voter was blamed for not acknowledging, and `wait` returned within about 3 s.
+The tests of the saved time fail without it. But [a restart of all nodes still hid a voter that had been away](bug-new-planner-vouches-for-a-voter.md).

@@ -1341,6 +1341,7 @@ The script `mute_node_succeeds_a_clogged_leader` [has lost its mark](bug-moves-t
 The kept bug `whole-seeded-before-parts` has new context, and undoes the same condition.
 ## Voters under short leaders
 `status_sees_a_voter_across_planners` and `status_spares_a_late_voter_across_leaders` are no longer expected to fail ([one](bug-short-leaders-hide-a-voter.md), [the other](bug-short-leaders-blame-a-voter.md)), and are otherwise unchanged.
+An independent tester judged both as strict as before: only their marks are gone, and they fail with the fix undone. The simulator's observer skips only the new event `Proved`.
 ## New sessions are paced
 A connection now [waits before it submits a write in a new session](bug-new-sessions-pass-the-memory.md). Four tests in `store/rewrites_test.go` have no connection, and submit to the store itself.
 - `TestNewSessionsOfPlainWritesStayWithinMemory` and `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory` are no longer expected to fail. They send the same writes, but wait as `Store.Pace` says, and give each its true age.
