@@ -24,3 +24,7 @@ So the last row was tried. It was not kept, since it breaks the specified form `
 **Cost.** A stream gets no retries from the library, and no reasons. Nor does anything else that later uses its connection.
 
 **Test.** `TestGoRedisKeepsTheOrderOfAStream` and `TestAPipelineOfGoRedisIsNotTakenForAStream`. What is left has `TestGoRedisKeepsTheOrderOfAStreamThatHasNeverOverlapped`, which is expected to fail.
+
+An independent tester repeated the case with commands of over 1 KiB, and 4 to 12 applied out of order in six streams of eight. After a read that long, any input was taken for the rest of a pipeline.
+Input that follows a pause of 10 ms between two commands now counts as a stream too (`TestGoRedisIsSeenToStreamLongCommands`). Then one command was out of order, in a stream that sent every 2 ms.
+So until its first such pause, a stream of long commands is still not seen: a long pipeline looks the same.

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,6 +76,37 @@ func TestGoRedisKeepsTheOrderOfAStreamThatHasNeverOverlapped(t *testing.T) {
 		return
 	}
 	wantAStreamInOrder(t, false)
+}
+
+// After a read of so much, what comes next may be the rest of a pipeline, but not if it follows a pause.
+func TestGoRedisIsSeenToStreamLongCommands(t *testing.T) {
+	const commands = 10 // One pause is enough, but a busy node may miss some.
+	began, end := make(chan struct{}), make(chan struct{})
+	c := open(t, func(d *frontend) {
+		d.budget = time.Minute
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Key) == "down" {
+				return router.ErrNotApplied
+			}
+			began <- struct{}{}
+			<-end
+			return nil
+		}
+	}).dial()
+	c.script("CLIENT SETINFO LIB-NAME go-redis => OK")
+	for i := range commands {
+		time.Sleep(2 * quietTime)
+		c.sendRaw(encode("EXISTS", strings.Repeat("k", 2000+i)))
+		<-began
+	}
+	close(end)
+	for range commands {
+		c.reply()
+	}
+	c.send("GET down")
+	if got, _ := c.in.ReadString('\n'); got != "-TRYAGAIN\r\n" {
+		t.Errorf("the refusal is %q, which the library would send again", got)
+	}
 }
 
 // Otherwise a connection of its pool would lose the library's retries for good.
