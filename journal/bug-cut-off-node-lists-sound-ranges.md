@@ -18,3 +18,7 @@ With the planner's node cut off, and then another, `ranges --unavailable` was be
 `GET /api/...` and the dashboard still show one node's view.
 
 **Test.** `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` and `TestAClientStaysWithTheNodeThatSeesTheMost`.
+
+An independent tester cut off one node of three, in clusters of 0.2.0, of 0.1.0 and of both. `status`, `ranges`, `moves`, `set`, `upgrade` and `events` all went by the others.
+But `split`, which [must not await a status](bug-split-waits-for-the-planner.md), stayed with that node, and failed after a minute, as it had before. A node that reaches no other now refuses a split, so the command tries its next address.
+The first test above shows that too. Through a node of 0.1.0, or one that is cut off together with another, `split` still ends with an error after a minute.

@@ -62,6 +62,9 @@ func (o *Operator) Split(ctx context.Context, given []api.Key) (api.SplitResult,
 	if err := o.agent.ready(); err != nil {
 		return api.SplitResult{}, err
 	}
+	if o.agent.Isolated(ctx) { // The command then turns to its next address.
+		return api.SplitResult{}, api.Errorf(api.Unavailable, "this node is cut off from all other nodes: put another in --addr")
+	}
 	slices.Sort(keys)
 	s := &splitter{operator: o, agent: o.agent}
 	keys = s.remaining(slices.Compact(keys))

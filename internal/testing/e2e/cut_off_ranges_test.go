@@ -40,4 +40,6 @@ func TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff(t *testing.
 	if json.Unmarshal([]byte(out), &listed) != nil || len(listed) != 1 || !listed[0].Unconfirmed {
 		t.Errorf("the node is sure of what it cannot know: %s", out)
 	}
+
+	c.run("split", "m") // That node could never carry it out.
 }
