@@ -23,3 +23,5 @@ To count those without reading them, deadlines would have to be stored apart fro
 **Cost.** A new flag in a request, which only nodes send.
 
 **Test.** `TestAScanOfKeysOnlyReadsValuesOnlyForTheirDeadlines` and `TestDBSizeAsksForNoValuesOnceAllNodesKnowHow`. `TestDBSizeCountsAFewVeryLargeValues` is of a cluster at 0.1.0, and is still expected to fail.
+
+An independent tester counted 1,500 keys without pause, beside nodes of 0.1.0, while one went back to it, through `upgrade finish`, and then through splits, a join, kills and the first times to live. All 3,192 answers were right.

@@ -22,3 +22,6 @@ To copy with less could use up the log's last room, and a node whose log cannot 
 **Test.** `TestALogGivesUpItsRetentionAlthoughARecoveryHasNotEnded` and `TestALogGivesUpItsRetentionBesideALargeHistory`. `TestALogGivesUpItsRetentionWithoutRoomToCopyAHistory` is expected to fail.
 
 A tester of the fix filled a disk beside many ranges that lag, and found that [the copies could take its last room](bug-log-copies-fill-the-disk.md).
+
+An independent tester interrupted a recovery twice on five real nodes, with 20 or 70 MiB to replay. After kills and 600 MiB of other writes, the last run gave all 500 keys their latest values.
+On a tmpfs with 100 MiB free, the log fell from 310 MiB to 114 (before the cutting, from 296 to 210). 0.1.0 never meets a history: it refuses the directory once a recovery has begun.

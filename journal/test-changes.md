@@ -1364,3 +1364,4 @@ An independent check judged that as strict: a search counts only for connections
 
 `clients-give-up` asked whether a call's context had ended only after it had recorded the call, and so blamed a refusal that came first. It now asks as the call returns, and takes a deadline that has passed for an end.
 The tester who found that proposed it, and that check wrote it. These lines have yet to be judged by a third.
+An independent tester judged that change to `fillBesideAHistory`, the field `upgraded` of the Redis port's fake cluster, and the longer `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff`. Each is as strict as before, or stricter. The tester added a `split` to the end of the last.
