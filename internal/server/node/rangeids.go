@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -30,6 +31,16 @@ type rangeIDs struct {
 
 func newRangeIDs(node ranges.NodeID, next, reserved uint64) *rangeIDs {
 	return &rangeIDs{node: node, next: next, reserved: reserved, low: wake.NewSignal()}
+}
+
+// firstRangeID returns the number from which a boot gives out IDs. The original of a copied directory may have given out
+// those that follow reserved, and so may another copy. So a copy leaps, by a random share of what is left.
+func firstRangeID(reserved uint64, copied bool) uint64 {
+	if !copied {
+		return reserved
+	}
+	leap := (rangeIDsPerNode - min(reserved, rangeIDsPerNode)) / 2000
+	return reserved + leap + rand.N(leap+1)
 }
 
 func (r *rangeIDs) take(n int) (first ranges.RangeID, ok bool) {

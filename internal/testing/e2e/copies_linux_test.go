@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
@@ -294,4 +296,39 @@ func TestAMovedClusterOfOneServesOnceItIsTrusted(t *testing.T) {
 	check(t, os.WriteFile(trust, nil, 0o600))
 	f.servesNew()
 	f.statusEndsItsWarning()
+}
+
+// A range that the original has made may live on elsewhere, so the copy must not give its ID to another.
+func TestACopyDoesNotReuseTheRangeIDsOfItsOriginal(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{Nodes: 1})
+	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
+	split := func(key api.Key) (id ranges.RangeID) {
+		eventually(t, func() error {
+			if _, err := c.Admin().Split(testContext(t), []api.Key{key}); err != nil {
+				return err
+			}
+			found, err := c.Admin().Ranges(testContext(t), api.RangeQuery{Key: &key})
+			if err != nil || len(found) != 1 || found[0].Start != key {
+				return fmt.Errorf("%q is in %+v: %v", key, found, err)
+			}
+			id = found[0].ID
+			return nil
+		})
+		return id
+	}
+	f.put("k", "old")
+	f.Kill()
+	f.shell("cp", "-a", f.b.Dir, f.b.Dir+"-copy")
+	f.startAndAwait(f.b)
+	original := split("g")
+	f.Kill()
+	f.b.Dir += "-copy"
+	f.startAndAwait(f.b)
+	trust := filepath.Join(f.b.Dir, "trust-copy")
+	f.statusSays("its directory is a copy", trust)
+	check(t, os.WriteFile(trust, nil, 0o600))
+	if id := split("t"); id == original {
+		t.Errorf("the copy has given out %v again", id)
+	}
 }
