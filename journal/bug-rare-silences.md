@@ -20,6 +20,6 @@ At `c240fc64`, 3,000 new disasters passed, and one of 20,000 new seeds failed, a
 Two faulty leaders in a row cost at least 2 s each. A node cannot know that its appends are lost before it has led, and to give a new leader less than 2 s would also depose sound ones whose followers are late.
 
 **Another search,** from seed 91000001 at `5e5ccad4`, found [91007109](bug-put-off-snapshot-waits-to-be-asked.md) and [91031195](bug-leader-that-cannot-apply-tells-an-old-clock.md), which are mended.
-In 91053976, with memory short, a node that had just woken from a pause refused a write as forgotten, and the write ended as unknown. Why was not traced, and no fix was tried.
+In 91053976, with memory short, a node that had just woken from a pause refused a write as forgotten, and the write ended as unknown. That is [a write that ends as unknown](bug-refused-write-ends-unknown.md), under "A late first heartbeat", and no silence.
 
 **Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.
