@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -20,6 +21,7 @@ type checksumAsk struct {
 
 type checksumAnswer struct {
 	Sum     *replica.Checksum `json:",omitempty"` // Nil until it is computed.
+	Span    *api.KeySpan      `json:",omitempty"` // What Sum covers. Version 0.1.0 does not say.
 	Failure string            `json:",omitempty"` // Why it will not be.
 }
 
@@ -33,7 +35,8 @@ func (a *Agent) checksums(ctx context.Context, ask checksumAsk) ([]checksumAnswe
 				answers[i].Failure = err.Error()
 			}
 		} else if sum, done := s.Checksum(id, ask.Nonce); done {
-			answers[i].Sum = &sum
+			span := api.KeySpanOf(s.SummedSpan(id, ask.Nonce))
+			answers[i].Sum, answers[i].Span = &sum, &span
 		} else if s.Waits(id) {
 			answers[i].Failure = waitsForCopy
 		} else if _, held := s.Report(id); !held {

@@ -23,5 +23,5 @@ func (r *Replica) StartChecksum(nonce uint64) error {
 // applyChecksum freezes the data as it is at this entry, to be hashed off the loop.
 func (r *Replica) applyChecksum(c statemachine.Checksum) {
 	data := r.env.Engine.View(r.state.Home.Space, r.state.Desc.Span)
-	r.env.Hash(r.Range(), c.Nonce, r.state.Applied, r.state.Hasher(data))
+	r.env.Hash(r.Range(), r.state.Desc.Span, c.Nonce, r.state.Applied, r.state.Hasher(data))
 }

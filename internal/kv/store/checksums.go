@@ -7,8 +7,14 @@ import (
 
 // checksums keeps the latest results of StartChecksum, for Checksum to return.
 type checksums struct {
-	byID  map[checksumID]replica.Checksum
+	byID  map[checksumID]summed
 	order []checksumID
+}
+
+// A summed is a checksum, and the keys that the range had when it was taken.
+type summed struct {
+	sum  replica.Checksum
+	span ranges.Span
 }
 
 type checksumID struct {
@@ -16,10 +22,10 @@ type checksumID struct {
 	nonce uint64
 }
 
-func (c *checksums) add(id checksumID, sum replica.Checksum) {
+func (c *checksums) add(id checksumID, sum summed) {
 	const kept = 4096
 	if c.byID == nil {
-		c.byID = map[checksumID]replica.Checksum{}
+		c.byID = map[checksumID]summed{}
 	}
 	c.byID[id], c.order = sum, append(c.order, id)
 	if len(c.order) > kept {

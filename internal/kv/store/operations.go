@@ -50,8 +50,13 @@ func (s *Store) StartChecksum(id ranges.RangeID, nonce uint64) error {
 
 // Checksum returns this node's result of StartChecksum, once there is one.
 func (s *Store) Checksum(id ranges.RangeID, nonce uint64) (replica.Checksum, bool) {
-	sum, ok := s.sums.byID[checksumID{id, nonce}]
-	return sum, ok
+	summed, ok := s.sums.byID[checksumID{id, nonce}]
+	return summed.sum, ok
+}
+
+// SummedSpan returns the keys that a Checksum covers.
+func (s *Store) SummedSpan(id ranges.RangeID, nonce uint64) ranges.Span {
+	return s.sums.byID[checksumID{id, nonce}].span
 }
 
 // Resign stops the node from campaigning, starts to transfer some of its leaderships, and
