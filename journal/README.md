@@ -88,6 +88,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [After an interrupted `recover --allow-empty`, the record said that nothing became empty](bug-record-hides-an-emptied-span.md)
 - [The plan of `recover` did not warn of a replica that an earlier recovery had set aside](bug-plan-hides-the-age-of-a-fenced-copy.md)
 - [`recover` passed over a silent address of a removed node, and brought back old data](bug-recover-passes-over-a-removed-address.md)
+- [A drain called a machine empty whose dead successor kept the only spare copy](bug-drain-passes-over-a-dead-successor.md)
 - [A drain called a node empty that kept the only spare copy of a rebuilt range](bug-drain-ends-before-rebuilt-ranges-heal.md)
 - [An idle range could keep a session for a whole retention after it was due](bug-idle-range-keeps-a-session-twice-over.md)
 - [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bug-put-off-snapshot-waits-to-be-asked.md)

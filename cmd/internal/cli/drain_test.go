@@ -21,6 +21,16 @@ func TestADrainDoesNotVouchForAMachineThatHasJoinedAgain(t *testing.T) {
 	}
 }
 
+// Its files may be the last copy of a range that is down, or the only spare one of a rebuilt range.
+func TestADrainWaitsWhileADeadSuccessorMayKeepACopy(t *testing.T) {
+	for _, s := range []api.Status{{Unavailable: 1}, {Unhealed: 1}} {
+		s.Nodes = []api.Node{{ID: 2, Addr: "a", State: api.Removed}, {ID: 5, Addr: "a", State: api.Dead}}
+		if waiting, err := drained(2)(s); waiting == "" || err != nil {
+			t.Errorf("with %d ranges unavailable and %d unhealed, the drain ends: %v", s.Unavailable, s.Unhealed, err)
+		}
+	}
+}
+
 // The machine once started without its disk, and joined as n4.
 func TestADrainDoesNotVouchForAMachineWhoseOldDiskIsBack(t *testing.T) {
 	for _, state := range []api.NodeState{api.Live, api.Dead} {

@@ -229,6 +229,9 @@ func successorDrained(s api.Status, emptied api.Node) (string, error) {
 		switch {
 		case n.Addr != emptied.Addr || n.State == api.Removed:
 		case n.State == api.Dead && n.Replicas == 0: // Nothing but a drain of its own would ever remove it.
+			if waiting := mayKeepACopy(s, n.ID); waiting != "" {
+				return waiting, nil
+			}
 		case n.State == api.Live:
 			return "", fmt.Errorf("%v is empty, but %s has joined again as %v, which takes replicas; drain that before you switch it off", emptied.ID, n.Addr, n.ID)
 		default:
@@ -236,6 +239,17 @@ func successorDrained(s api.Status, emptied api.Node) (string, error) {
 		}
 	}
 	return "", nil
+}
+
+// mayKeepACopy says why the files of a node without replicas may still be needed, or returns "".
+func mayKeepACopy(s api.Status, id ranges.NodeID) string {
+	switch {
+	case s.Unavailable > 0:
+		return fmt.Sprintf("%v may keep a last copy: waiting for %s to serve again", id, count(s.Unavailable, "range"))
+	case s.Unhealed > 0:
+		return fmt.Sprintf("%v may keep a spare copy: waiting for %s to get 3 voters", id, count(s.Unhealed, "rebuilt range"))
+	}
+	return ""
 }
 
 func drained(id ranges.NodeID) func(api.Status) (string, error) {
@@ -250,10 +264,8 @@ func drained(id ranges.NodeID) func(api.Status) (string, error) {
 			return successorDrained(s, s.Nodes[i])
 		case s.Nodes[i].State == api.Live:
 			return "", fmt.Errorf("someone undid the drain of %v; see `drover events`", id)
-		case s.Nodes[i].Replicas == 0 && s.Unavailable > 0:
-			return fmt.Sprintf("%v may keep a last copy: waiting for %s to serve again", id, count(s.Unavailable, "range")), nil
-		case s.Nodes[i].Replicas == 0 && s.Unhealed > 0:
-			return fmt.Sprintf("%v may keep a spare copy: waiting for %s to get 3 voters", id, count(s.Unhealed, "rebuilt range")), nil
+		case s.Nodes[i].Replicas == 0 && s.Unavailable+s.Unhealed > 0:
+			return mayKeepACopy(s, id), nil
 		}
 		return fmt.Sprintf("%v holds %d replicas; moves: %s", id, s.Nodes[i].Replicas, moveSummary(s.Moves, true)), nil
 	}
