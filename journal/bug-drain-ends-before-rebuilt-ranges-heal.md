@@ -10,3 +10,6 @@ was paused or restarted for six seconds, and then said that it could be switched
 **Cost.** After a recovery, the drain of any node that is silent or has ever had damage waits for that, even if it keeps nothing. With fewer than three other nodes it waits until some are added. A sound node that reports is not held up.
 
 **Test.** `TestANodeThatMayKeepASpareCopyIsNotCalledEmptyUntilRebuiltRangesHaveThreeVoters`. In the tester's scripts the drain now waits, and the second recovery gives the keys back.
+
+An independent tester drained a disk that had turned up, while the node and the planner were killed, the node was declared dead, the others were restarted without the one voter, and its identity rotted. Each drain waited,
+and those that were left to run ended once the range had three voters. The test fails without the fix. A drain by the machine's old ID [did not wait if its successor was dead](bug-drain-passes-over-a-dead-successor.md).

@@ -10,3 +10,5 @@ The second recovery rebuilt it from the old replica, and said only that the late
 **Cost.** The replicas that an interrupted run set aside a moment ago are marked too. Such a run may also have rebuilt their keys long ago, and nothing that survives need show that.
 
 **Test.** `TestAReplicaThatAnEarlierRecoverySetAsideIsALeftover`. The tester's script now gets the mark.
+
+An independent tester repeated the case, and got the mark. The test fails without the fix. After a run that is interrupted as it begins to rebuild, most spans have the mark, although their copies are seconds old.

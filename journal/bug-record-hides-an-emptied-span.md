@@ -11,3 +11,6 @@ In `--json`, the entries of `interrupted` gain the fields of those of `spans`.
 **Cost.** None. If no survivor has a report that reads, the spans still count as rebuilt. So do emptied keys that die again before any run has ended, and are rebuilt from their empty range.
 
 **Test.** `TestTheReportSaysWhatInterruptedRecoveriesDidToEachKey`. The tester's script now gets "1 became empty".
+
+An independent tester interrupted recoveries of about 30 spans with binary bounds, up to three times each, by killing the command and often survivors, with and without `--allow-empty`. Each last outcome matched what the keys held.
+The test fails without the fix, but still passes if a survivor does not read its saved report, which only that run on real nodes checks.

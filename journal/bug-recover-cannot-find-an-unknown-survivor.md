@@ -9,5 +9,6 @@
 
 **Fix.** None. The node's disk, its messages and the command's arguments are all just as they would be had the cluster never grown, and then it must be recovered.
 Whatever does tell the two apart is used: [a message from a newer node](bug-recover-on-a-partial-view.md), also from [one without a store](bug-recover-overlooks-retired-survivors.md), and an address in `--addr`, [even a silent one](bug-recover-passes-over-a-silent-address.md).
+An address tells nothing if the new node is down, and took it over from a store that is rightly named in `--lost`: the lost machine would be just as silent. An independent tester got the old value that way, twice of twice.
 
 **Test.** `TestRecoverFindsASurvivorOfWhichNobodyTellsIt`, which is expected to fail.

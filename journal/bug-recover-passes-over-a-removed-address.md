@@ -10,3 +10,6 @@ and the node that had been away was started. `recover` had the machine in `--add
 **Cost.** Without a system range, a machine that was drained or given up earlier, and is off, must be left out of `--addr` or named in `--lost`. The refusal names its address.
 
 **Test.** `TestASilentAddressIsNotPassedOverForAStoreThatWasGivenUpThere`. In the tester's script the first run is now refused, and the key has its new value once the machine is back.
+
+An independent tester repeated both cases, and interrupted recoveries that had every lost node in `--addr`, named by ID, address or Redis address. No rerun was wrongly refused. The test fails without the fix.
+A new node that is down at the address of a store named in `--lost` [is still barred](bug-recover-cannot-find-an-unknown-survivor.md), as before.

@@ -1365,3 +1365,6 @@ An independent check judged that as strict: a search counts only for connections
 `clients-give-up` asked whether a call's context had ended only after it had recorded the call, and so blamed a refusal that came first. It now asks as the call returns, and takes a deadline that has passed for an end.
 The tester who found that proposed it, and that check wrote it. These lines have yet to be judged by a third.
 An independent tester judged that change to `fillBesideAHistory`, the field `upgraded` of the Redis port's fake cluster, and the longer `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff`. Each is as strict as before, or stricter. The tester added a `split` to the end of the last.
+
+## The spans of an interrupted recovery
+The simulator's tally takes the bounds of [`Interrupted`](bug-record-hides-an-emptied-span.md) from a new type. An independent check judged it as strict: it excuses the same keys as before.
