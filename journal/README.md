@@ -79,6 +79,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 
 ### Fixed
 - [With two stalled disks, writes ended as unknown long after the majority was lost](bug-stalled-majority-holds-a-write.md)
+- [Just after a recovery, a drain called the node empty on which it had rebuilt a range](bug-drain-ends-just-after-a-recovery.md)
 - [`verify` said that all replicas agree, without having read the last keys](bug-verify-misses-keys-that-split-off.md)
 - [A copied directory gave a range the ID of another, whose keys were then gone](bug-copy-reuses-range-ids.md)
 - [A half-copied `ca.crt` closed a node's links](bug-half-copied-authorities-close-links.md)

@@ -22,6 +22,17 @@ func TestARemovedNodeThatHoldsAReplicaAgainIsDraining(t *testing.T) {
 	r.expectState(4, api.Draining)
 }
 
+func TestANodeThatARecoveryFillsIsNotRemovedBeforeItReports(t *testing.T) {
+	r := withRemovedNode(t)
+	r.must(r.RecordRecovery(t.Context(), RecoveryEnd{
+		Bar: ranges.Bar{Recovery: 1, Survivors: []ranges.NodeID{1, 2, 3, 4}, Below: 5}, Record: api.RecoveryRecord{Number: 1}, Filled: []ranges.NodeID{4},
+	}))
+	r.Persist(t.Context())
+	r.expectState(4, api.Draining)
+	r.pass(3 * time.Second) // It says that it is empty again.
+	r.expectState(4, api.Removed)
+}
+
 func TestTheMemberListNeverOutgrowsAValue(t *testing.T) {
 	r := newRig(t)
 	if err := r.Set(t.Context(), "keep-whole", strings.Repeat("1,", wire.MaxValueBytes/2)+"2"); err == nil {
