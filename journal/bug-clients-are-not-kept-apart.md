@@ -12,3 +12,5 @@
 Shares of the CPU and a listener for peers would be new features, the second with a port of its own, and were not tried.
 
 **Test.** `TestAHogEvictsNoClientThatSharesItsCredential`. `TestAHogEvictsNoClientThatSharesItsCredentialAndHost` is expected to fail. The delays depend on the machine, so no test shows them.
+
+**Independent test.** A tester read the change, and found no fault. The first test fails with it undone. It was not tried on real nodes.

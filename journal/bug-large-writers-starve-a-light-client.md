@@ -25,3 +25,7 @@ With 300 large writers, a few to 200 writes ran into their deadline of 10 s and 
 **Test.** `TestSmallCallsGetAShareLikeLargeOnes`, `TestACrowdedHeapBorrowsOnlyWhatIsUnused`, `TestAConnectionsFirstLargeCallRaisesTheOthersShare`, and `overload-large-values` of `tools/check`.
 `TestLargeWritersLeaveEveryRangeToALightClient` is expected to fail. On four cores its 800 writers left gaps of 8 to 9 s in three runs of three; 300 left 2.0 and 4.4 s, and 100 at most 2.7 s.
 That depends on the machine's speed, so a pass on many cores proves nothing. `.ci/run` runs it, and [fails only if something crashes](test-changes.md#the-test-of-a-starved-light-client-runs-in-ci).
+
+**Independent test** of the second fix, in turns with a build without it, on four busy cores. The gaps were 3.6, 3.8, 4.2, 6.4 and 8.1 s with it, and 6.3 to 8.6 s in five runs without. Nodes of 512 MiB held up to 352 MiB, against 274.
+But at 256 MiB, with 192 large writers in pulses while others filled the caches, [one node once reached 327 MiB](bug-starved-small-node-passes-its-memory.md). So the tester made the loan stop at three quarters of `--memory`, where it had stopped at seven eighths.
+The gaps were then 4.4, 4.6 and 8.3 s, and two runs at 256 MiB peaked at 205 MiB, where the loan had taken nodes to about 225.

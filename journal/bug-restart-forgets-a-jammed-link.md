@@ -31,3 +31,5 @@ For nodes that do not know, `TestANewLinkThatIsJammedNeedsNoTimeout` and `TestAN
 
 **Independent test.** The first two tests fail with the fix undone. A third tester watched packet sizes on three to five real nodes, through a jam, its mending and restarts. A restart on the jammed link left a gap of 3.4 s.
 Mended links kept small packets across restarts of both ends in turn, and lost them within seconds of the dead node's return. With only one node's links jammed, they did not spread to the others'. No count was wrong, also beside 0.1.0.
+
+An independent tester of the small packets on a new link read the change, and found no fault. Its two tests fail with it undone. No real link was jammed for that check.

@@ -21,3 +21,5 @@ Giving back the credit of the earlier calls was not tried: a busy range seems si
 
 **Independent test.** The first test fails with the router's change undone. On a busy machine, `overload-many-clients` passed twice, and `overload-grow`, `overload-large-values` and `slow-and-dead` once each.
 By the code, a scout that is a key's queue takes no credit for its later commands either, until it is empty or has to find a node again. No harm from that was shown.
+
+An independent tester of the scout from the queue read the change, and found no fault. `TestACallThatWaitsAsARangeFallsSilentIsServed` fails with it undone. No real range was silenced for that check.

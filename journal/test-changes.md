@@ -1331,11 +1331,13 @@ An independent tester judged both as strict as before: no assertion has changed,
 ## An added authority is in the file
 `TestAConnectionEndsWithAnIntermediateThatItNeeds` added its root to the keyring's memory alone. Open connections are [now judged by the present `ca.crt`](bug-link-outlives-its-certificate.md), so it writes the root there. Its assertion is unchanged.
 `TestALinkEndsWithItsCertificate` is no longer expected to fail, and is otherwise unchanged.
+An independent tester judged it: both are as strict as before, and fail if no certificate is watched.
 ## A node that is cut off
 `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` [is no longer expected to fail](bug-cut-off-node-lists-sound-ranges.md). Its loop is unchanged. It now also requires an empty list from all addresses together, and no certainty from that node alone.
 
 ## A new link that is jammed, and two faulty leaders
 `TestANewLinkThatIsJammedNeedsNoTimeout` [has lost its mark](bug-restart-forgets-a-jammed-link.md), which `TestALongCatchUpOnANewJammedLinkNeedsNoTimeout` now has. It calls `Needed` in place of `Narrow`, as a node does that knows of no jam. Its assertion is the same.
+An independent tester judged it: it is stricter without the mark, and fails with the fix undone. It does not show that a real node calls `Needed`.
 
 The script `mute_node_succeeds_a_clogged_leader` [has lost its mark](bug-moves-target-takes-a-voters-term.md), and its commands are unchanged. `mute_node_overtakes_a_slower_voter` has the mark now.
 The kept bug `whole-seeded-before-parts` has new context, and undoes the same condition.
@@ -1354,9 +1356,11 @@ This has yet to be judged by someone other than its author.
 
 ## A hog on another host
 `TestAHogEvictsNoClientThatSharesItsCredential` [is no longer expected to fail](bug-clients-are-not-kept-apart.md), and is otherwise unchanged. `TestAHogEvictsNoClientThatSharesItsCredentialAndHost` carries the mark for what is left.
+An independent tester judged it: the first is stricter, and fails with the fix undone.
 
 ## A scout from the queue
 `TestACallThatWaitsAsARangeFallsSilentIsServed` [is no longer expected to fail](bug-silent-range-takes-the-credit.md), and is otherwise unchanged. `TestARangeThatHasJustFallenSilentHoldsUpNoCall` carries the mark for what is left.
+An independent tester judged it: the first is stricter, and fails with the fix undone.
 
 ## The proxy of `tools/check`, and a context that ends late
 For each new connection the proxy searched all nodes' descriptors, one connection at a time, and on busy cores never caught up. One search now serves all that were waiting when it began. No limit, load or seed has changed.
@@ -1368,3 +1372,6 @@ An independent tester judged that change to `fillBesideAHistory`, the field `upg
 
 ## The spans of an interrupted recovery
 The simulator's tally takes the bounds of [`Interrupted`](bug-record-hides-an-emptied-span.md) from a new type. An independent check judged it as strict: it excuses the same keys as before.
+
+## A lower ceiling for the heap's loan
+`TestACrowdedHeapBorrowsOnlyWhatIsUnused` now demands that [a loan](bug-large-writers-starve-a-light-client.md) leave a quarter of the memory unused, where it demanded only that it fit. Nobody but its author has judged this.

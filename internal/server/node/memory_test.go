@@ -13,7 +13,7 @@ func TestACrowdedHeapBorrowsOnlyWhatIsUnused(t *testing.T) {
 			t.Errorf("of %d bytes, a full heap borrows only %d from empty caches", total, loan)
 		}
 		for outside := int64(0); outside <= total; outside += total / 64 {
-			if loan := b.unusedLoan(2*limit, outside, 0); loan < 0 || loan >= total/4 || loan > 0 && outside+limit+loan > total {
+			if loan := b.unusedLoan(2*limit, outside, 0); loan < 0 || loan >= total/4 || loan > 0 && outside+limit+loan > total*3/4 {
 				t.Errorf("of %d bytes, with %d in use elsewhere, it borrows %d", total, outside, loan)
 			}
 		}
