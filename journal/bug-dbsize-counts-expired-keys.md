@@ -5,9 +5,12 @@
 
 **Cause.** `Size.EstimateKeys` falls only when keys are swept, and after a sweep a range rests for a second for each 4 MiB that it kept. That is over a minute for a full one. An estimate of 10,000 or more also keeps `countKeys` from counting.
 
-**What was tried.** Nothing has been built. A range knows only a lower bound on its deadlines, and so not how many keys have expired.
-- Counting whenever a range is overdue would mend only databases with under 10,000 live keys. Most that use times to live are always overdue, and their counts read values, so [more would be refused](bug-dbsize-refuses-a-slow-count.md).
-- A shorter rest would have a few expiring keys make a range read all of itself more often.
-- A leader could keep a histogram of deadlines, which each sweep would renew. It would have to allow for keys that are overwritten unread, and a new leader would have none.
+**Fix.** From the start of each sweep, a leader counts the deadlines that fall in each of the next 256 seconds: those that the sweep reads, and those of later writes. The rest ends once an eighth of the range's keys, and 16 at least, may have expired.
+It still lasts for an eighth of its time, which is 9 s for a full range. A new leader has no counts, and no rest either. After a sweep that freed many short keys beside long values, the range is also measured at once, where it passed for steady for up to 10 s.
 
-**Test.** `TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests`, which is expected to fail.
+**Cost.** A deadline that a later write has replaced still counts. So a large range whose keys are refreshed often, with times to live of under a minute, is swept up to eight times as often. A node's sweeps keep their limit of an eleventh of one core. No format changes.
+
+**What is left.** A sweep goes at that pace, so with many large ranges that are due, or a slow disk, expired keys count for longer. The counts cannot be taken from the estimate: they include replaced deadlines, so it could fall to nothing while all keys live. To know which are replaced, each write would have to read its key.
+Counting whenever a range is overdue would mend only databases with under 10,000 live keys, and [more counts would be refused](bug-dbsize-refuses-a-slow-count.md).
+
+**Test.** `TestARangeRestsLessAfterASweepIfManyKeysExpire`, and on a real node `TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests`. What is left has `TestTheEstimateLeavesOutExpiredKeysThatWaitForASlowSweep`, which is expected to fail.

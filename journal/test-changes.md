@@ -1375,3 +1375,5 @@ The simulator's tally takes the bounds of [`Interrupted`](bug-record-hides-an-em
 
 ## A lower ceiling for the heap's loan
 `TestACrowdedHeapBorrowsOnlyWhatIsUnused` now demands that [a loan](bug-large-writers-starve-a-light-client.md) leave a quarter of the memory unused, where it demanded only that it fit. Nobody but its author has judged this.
+## `DBSIZE` and expired keys
+`TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests` [is no longer expected to fail](bug-dbsize-counts-expired-keys.md). It times a sweep, so it is `heavy` where it was `long`. Its load, timing and limit are the same.

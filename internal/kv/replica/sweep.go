@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
@@ -17,6 +18,10 @@ const (
 	// minSweepRest, and for a second more for each sweepBytesPerS of such keys that this one read.
 	minSweepRest   = time.Second
 	sweepBytesPerS = 4 << 20
+
+	// Keys count towards a range's size until they are swept. So once this part of them may
+	// have expired, and fewExpired at least, the wait is cut to as little as this part of itself.
+	expiredShare, fewExpired = 8, 16
 )
 
 // A sweep is a leader's scan of its range for expired keys. It goes piece by piece, at the host's
@@ -43,13 +48,50 @@ type piece struct {
 	expired   []string
 	left      statemachine.Expiring // Of the keys that have not expired.
 	keptBytes int64
+	dues      dues
 	resume    string // Empty at the end of the range.
+}
+
+// dues counts the deadlines in each second after a sweep began, for longer than a full range rests.
+// One that a later write has replaced still counts.
+type dues struct {
+	from   time.Duration // On the range's clock.
+	counts [256]int32
+}
+
+func (d *dues) add(deadline time.Duration) {
+	if i := max(deadline-d.from, 0) / time.Second; int(i) < len(d.counts) {
+		d.counts[i]++
+	}
+}
+
+// passed returns when n of the deadlines will have passed, if there are that many.
+func (d *dues) passed(n int64) (at time.Duration, found bool) {
+	for i, count := range &d.counts {
+		n -= int64(count)
+		if n <= 0 {
+			return d.from + time.Duration(i+1)*time.Second, true
+		}
+	}
+	return 0, false
+}
+
+// restEnd returns the time before which no sweep of keys that are due begins.
+func (r *Replica) restEnd() clock.Time {
+	l := r.lead
+	if l.dues != nil {
+		if at, found := l.dues.passed(max(r.state.Size.Keys()/expiredShare, fewExpired)); found {
+			return min(max(l.origin.when(at), l.earlySweep), l.nextSweep)
+		}
+	}
+	return l.nextSweep
 }
 
 func (r *Replica) startSweep() {
 	if l := r.lead; l.sweep == nil && r.maySweep() {
 		span := r.state.Desc.Span
 		l.sweep = &sweep{span: span, next: span.Start}
+		l.dues = &dues{from: l.origin.estimate(r.env.Now())}
 		r.env.WantSweep(r)
 	}
 }
@@ -91,7 +133,7 @@ func (r *Replica) Sweep() (work func() error, done func(), wanted bool) {
 	decoder := r.state.Decoder()
 	decoder.Clock = l.origin.estimate(r.env.Now())
 	db, space, span := r.env.Engine, r.state.Home.Space, ranges.Span{Start: s.next, End: s.span.End}
-	var p piece
+	p := piece{dues: dues{from: l.dues.from}}
 	work = func() error { return db.Scan(space, span, p.visitor(decoder)) }
 	done = func() {
 		if r.mayPropose() == nil && r.lead == l && l.split == nil && s.span == r.state.Desc.Span {
@@ -120,6 +162,7 @@ func (p *piece) visitor(decoder statemachine.Decoder) func(key, stored []byte) b
 		if ttl != 0 {
 			p.left.Add(decoder.Clock + ttl)
 			p.left.AtLeast++
+			p.dues.add(decoder.Clock + ttl)
 		}
 		return true
 	}
@@ -139,6 +182,9 @@ func (r *Replica) finishPiece(s *sweep, p *piece, readAt time.Duration) {
 		s.left.Add(p.left.Due)
 	}
 	s.left.AtLeast += p.left.AtLeast
+	for i, count := range &p.dues.counts {
+		l.dues.counts[i] += count
+	}
 	s.next, s.written, s.keptBytes, s.freed = p.resume, nil, s.keptBytes+p.keptBytes, s.freed || len(c.Keys) > 0
 	if !c.Last && len(c.Keys) == 0 {
 		r.env.WantSweep(r)
@@ -164,8 +210,13 @@ func (r *Replica) applySwept(c statemachine.Swept) {
 		return
 	}
 	s := l.sweep
-	rest := minSweepRest + time.Duration(s.keptBytes/(sweepBytesPerS/1000))*time.Millisecond
-	l.sweep, l.nextSweep = nil, r.env.Now().Add(rest)
-	// The estimate of the size takes no account of how much a delete frees.
-	l.size.shrunk = l.size.shrunk || s.freed && r.state.Size.FarAbove(s.keptBytes)
+	least, more := r.env.Now().Add(minSweepRest), time.Duration(s.keptBytes/(sweepBytesPerS/1000))*time.Millisecond
+	l.sweep, l.earlySweep, l.nextSweep = nil, least.Add(more/expiredShare), least.Add(more)
+	if more < time.Second {
+		l.dues = nil // Too little could be cut.
+	}
+	// The estimate of the size takes no account of how much a delete frees. And a range with long values
+	// passes for steady however many short ones it has lost.
+	size := &r.state.Size
+	l.size.shrunk = l.size.shrunk || s.freed && (size.FarAbove(s.keptBytes) || l.dues != nil && size.Stale())
 }

@@ -8,15 +8,11 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 func TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests(t *testing.T) {
-	long(t)
-	if knownbug.Expect(t, "dbsize-counts-expired-keys", `DBSIZE is \d+, and there are`) {
-		return
-	}
+	heavy(t)
 	const lasting, brief, life = 80, 20_000, 3 * time.Second
 	c := start(t, localcluster.Options{Nodes: 1})
 	c.run("set", "split-by-load", "false")
