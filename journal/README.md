@@ -28,6 +28,8 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
+- [A flood on many connections holds up another client's new sessions](bug-flood-takes-the-turns.md)
+- [A flood of new sessions at a node of 0.1.0 takes a small follower past its memory](bug-old-node-paces-no-sessions.md)
 - [Writers of large values starved a client with small ones](bug-large-writers-starve-a-light-client.md)
 - [`DBSIZE` counts expired keys until their range is swept (open)](bug-dbsize-counts-expired-keys.md)
 - [`DBSIZE` is refused if under 10,000 keys hold too much to read](bug-dbsize-refuses-a-slow-count.md)

@@ -11,3 +11,5 @@ A write in doubt is then retried as it is, and any other takes a new stamp. No s
 **Cost.** Those sessions are kept for up to 132 s: about 5 MiB more for each leader's node, on a node of 128 MiB. While a hostile client uses up that room, a write in doubt or a Redis command with such a stamp may have to wait until it is only 6 s ahead, and can run out of time.
 
 **Test.** `TestAWriteInDoubtIsNotGivenUpForItsStamp`.
+
+**Independent test.** An independent tester read the change, and found no fault. The test fails without it. It was not tried on real nodes.

@@ -9,3 +9,5 @@
 **Cost.** None. No format changes.
 
 **Test.** `TestASessionWhoseStampIsAheadIsForgottenWhenDue`. That seed passes too, as do 91023220 and 91043365, which failed alike.
+
+**Independent test.** An independent tester read the change, and found no fault. The test fails without it. It was not tried on real nodes.

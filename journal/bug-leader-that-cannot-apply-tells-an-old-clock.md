@@ -12,3 +12,5 @@ Its successor had applied the rest, and with them had forgotten sessions that we
 **What it leaves.** A stamp is still that old if none of the waiting entries has committed yet. That is part of [an open bug](bug-refused-write-ends-unknown.md).
 
 **Test.** `TestALeaderThatCannotApplyDoesNotTellAnOldClock`. The seed passes at its commit with the fix.
+
+**Independent test.** An independent tester read the change, and found no new fault. The test fails without it, and what it leaves now has a test too. It was not tried on real nodes.

@@ -10,3 +10,5 @@ A replica leaves time to a candidate that it has voted for. The target had a lon
 **Cost.** If that candidate is the faulty one, and can neither win nor find that out, such a replica waits for up to 2 s, as those do that voted for it. No format changes.
 
 **Test.** The script `mute_node_succeeds_a_clogged_leader`. Of 120 variants, with flushes of 120 to 230 ms and other moments for the clog, 10 failed before, and none does now. One with 250 ms [still does](bug-rare-silences.md).
+
+**Independent test.** An independent tester read the change, and found no fault. The test fails without it. It was not tried on real nodes.

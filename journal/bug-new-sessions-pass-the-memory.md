@@ -36,10 +36,13 @@ On four cores of a very busy machine, with one run of each:
 | 20 connections without stamps, at such a node | 20 and 114 | 15 and 100 |
 
 The last two reached only 30,000 writes a second, and so kept the promise before too. None of the 484 `drover put`s beside them failed after the fix.
-Two nodes of 0.1.0 read the new heartbeats, and `verify` agreed. But a flood at their leader still took the follower to 223 MiB.
+Two nodes of 0.1.0 read the new heartbeats, and `verify` agreed. But a flood at their leader [still took the follower to 223 MiB](bug-old-node-paces-no-sessions.md).
 Three nodes of 128 MiB were also flooded for 70 s while they were killed and paused, and took up to 93 MiB. Beside that, 160,000 pipelined `INCR`s kept their order, and none of 2,168 increments that were repeated as new applied twice.
 
 **Cost.** Meanwhile a node takes at most about 10,000 new sessions a second from clients for each 128 MiB of the node that is short, and as many from nodes. That holds for all its ranges. An honest client that is so fast, as over very many ranges, waits too,
 and so do the reads behind its writes. A frame that waits stays in the memory for requests for longer.
 
 **Test.** `TestNewSessionsOfPlainWritesStayWithinMemory`, `TestASmallFollowerOfALargeLeaderKeepsFewSessions`, `TestOnlyNewSessionsWaitAndNoneForLong` and `TestACallThatWaitsForItsTurnHoldsUpOnlyThoseBehindIt`.
+
+**Independent test.** An independent tester flooded a real node of 128 MiB from 200 connections, with plain puts and with reads that keep 250 bytes. It stayed under 105 MiB, and the tests fail without the fix.
+But the flood [held up another client for seconds](bug-flood-takes-the-turns.md), which is mended in part.

@@ -10,3 +10,5 @@ That took the next campaign, which had backed off to over a second, and then the
 **Cost.** Five offers a second for such a range while its parts are being sent. No format changes.
 
 **Test.** The script `seeder_offers_the_whole_after_its_part`. The seed passes too.
+
+**Independent test.** An independent tester read the change, and found no fault. The test fails without it. It was not tried on real nodes.

@@ -1341,6 +1341,8 @@ An independent tester judged it: it is stricter without the mark, and fails with
 
 The script `mute_node_succeeds_a_clogged_leader` [has lost its mark](bug-moves-target-takes-a-voters-term.md), and its commands are unchanged. `mute_node_overtakes_a_slower_voter` has the mark now.
 The kept bug `whole-seeded-before-parts` has new context, and undoes the same condition.
+
+**Verdict** of an independent tester on those two scripts and that patch: stricter. The first script fails without its fix, and the patch takes out the same call.
 ## Voters under short leaders
 `status_sees_a_voter_across_planners` and `status_spares_a_late_voter_across_leaders` are no longer expected to fail ([one](bug-short-leaders-hide-a-voter.md), [the other](bug-short-leaders-blame-a-voter.md)), and are otherwise unchanged.
 An independent tester judged both as strict as before: only their marks are gone, and they fail with the fix undone. The simulator's observer skips only the new event `Proved`.
@@ -1350,7 +1352,8 @@ A connection now [waits before it submits a write in a new session](bug-new-sess
   The first now allows sessions a quarter of the memory in place of five quarters, and wants every write taken. Both fail with pacing undone and values refused as before. `TestACallThatWaitsForItsTurnHoldsUpOnlyThoseBehindIt` checks that connections do wait.
 - `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory` and `TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory` test what now begins at three times `MaxSessionBytes`. They set that to a third, and so meet it at the same 3 KiB. Nothing else in them has changed.
 
-This has yet to be judged by someone other than its author.
+**Verdict** of an independent tester: as strict. The first two fail with pacing undone, and the first has a tighter limit. The other two meet the same refusal at the same size.
+A reservation: the first two now make the wait themselves, and no test shows that a real node hands `Store.Pace` to its connections. It was seen to on real nodes.
 
 `fillBesideAHistory` takes the size of the history as an argument. Its two earlier tests pass the size that it had.
 
@@ -1377,3 +1380,7 @@ The simulator's tally takes the bounds of [`Interrupted`](bug-record-hides-an-em
 `TestACrowdedHeapBorrowsOnlyWhatIsUnused` now demands that [a loan](bug-large-writers-starve-a-light-client.md) leave a quarter of the memory unused, where it demanded only that it fit. Nobody but its author has judged this.
 ## `DBSIZE` and expired keys
 `TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests` [is no longer expected to fail](bug-dbsize-counts-expired-keys.md). It times a sweep, so it is `heavy` where it was `long`. Its load, timing and limit are the same.
+## Disasters without stamps, and queues for turns
+`TestDisasters` shares its list of rare states with the new `TestRecoveryWithoutStamps`. An independent tester judged it as strict: the list is the same, and every seed draws what it did, since stamps were always on.
+
+The callers of `Store.Pace` name a `wire.Queue` in place of a flag, and `TestALeaderThatCannotApplyDoesNotTellAnOldClock` shares its way to submit. No assertion has changed.

@@ -42,7 +42,7 @@ func (w *writer) write(req wire.Request) { w.Submit(w.next(req), w.count) }
 func (l *lone) writeInTurn(w *writer, write wire.Request) {
 	req := w.next(write)
 	req.Since = l.now
-	l.run(w.Store, w.Pace(req, false))
+	l.run(w.Store, w.Pace(req, wire.ClientQueue))
 	w.Submit(req, w.count)
 }
 
@@ -186,23 +186,54 @@ func TestOnlyNewSessionsWaitAndNoneForLong(t *testing.T) {
 	}
 	l.run(w.Store, 100*time.Millisecond)
 	used := w.next(put)
-	gap := w.Pace(used, false)
+	gap := w.Pace(used, wire.ClientQueue)
 	for range 10_000 { // Each hangs up at once.
-		w.Pace(w.next(put), false)
+		w.Pace(w.next(put), wire.ClientQueue)
 	}
-	if wait := w.Pace(w.next(put), false); gap == 0 || wait > maxPaceWait {
+	if wait := w.Pace(w.next(put), wire.ClientQueue); gap == 0 || wait > maxPaceWait {
 		t.Errorf("a new session waits for %v alone, and for %v in a crowd", gap, wait)
 	}
-	if wait := w.Pace(w.next(put), true); wait > gap {
+	if wait := w.Pace(w.next(put), wire.NodeQueue); wait > gap {
 		t.Errorf("a node's new session waits for %v behind the clients'", wait)
 	}
-	if wait := w.Pace(used, false) + w.Pace(w.next(wire.Request{Op: wire.Get}), false); wait != 0 {
+	if wait := w.Pace(used, wire.ClientQueue) + w.Pace(w.next(wire.Request{Op: wire.Get}), wire.ClientQueue); wait != 0 {
 		t.Errorf("a session that is in use and a read wait for %v", wait)
 	}
 	used.Range++
-	if w.Pace(used, false) == 0 {
+	if w.Pace(used, wire.ClientQueue) == 0 {
 		t.Error("the same session is not new to another range")
 	}
+}
+
+// expectBurstPassesAFlood has one connection open a session for each of its callers, while many others take turns in queue.
+// The gap is that of a node of 128 MiB. A Go client refuses a call that has waited a second for credit.
+func expectBurstPassesAFlood(t *testing.T, queue wire.Queue) {
+	const callers, connections = 64, 200
+	l := newLone(t)
+	w := l.openWriter(Config{})
+	put, began := wire.Request{Op: wire.Put}, l.now
+	for range callers {
+		w.pacer.gap.Store(int64(100 * time.Microsecond))
+		for range connections {
+			w.Pace(w.next(wire.Request{Op: wire.OrderedGet}), queue)
+		}
+		l.run(w.Store, w.Pace(w.next(put), wire.ClientQueue))
+	}
+	if took := l.now.Sub(began); took > time.Second {
+		t.Errorf("the last caller waits for %v", took)
+	}
+}
+
+func TestABurstOfNewSessionsDoesNotWaitForAFlood(t *testing.T) {
+	expectBurstPassesAFlood(t, wire.FloodQueue)
+}
+
+// Its connections have not waited for long, so they are not known to flood.
+func TestABurstOfNewSessionsDoesNotWaitForAFloodOfNewConnections(t *testing.T) {
+	if knownbug.Expect(t, "flood-takes-the-turns", "the last caller waits") {
+		return
+	}
+	expectBurstPassesAFlood(t, wire.ClientQueue)
 }
 
 func TestSessionsKeepLongValuesOnlyWithinTheirLimit(t *testing.T) {

@@ -47,8 +47,8 @@ func (s *Store) watchSessions() {
 type sessionPacer struct {
 	gap atomic.Int64 // See replica.Shared.SessionGap.
 
-	mu             sync.Mutex
-	clients, nodes clock.Time // The last turn that was given to each. A node speaks for many, so a crowd of clients must not starve it.
+	mu    sync.Mutex
+	turns [wire.Queues]clock.Time // The last that was given in each queue.
 
 	// The turns that the latest sessions have taken. One that has dropped out only takes them again.
 	latest, earlier map[pacedSession]int
@@ -60,8 +60,8 @@ type pacedSession struct {
 }
 
 // Pace returns how long a connection must wait before it submits req, or reads on. So each holds one turn at a time, and a flood
-// delays another connection's new session by one turn. Any goroutine may call it.
-func (s *Store) Pace(req *wire.Request, ofNode bool) time.Duration {
+// delays a new session of another connection in its queue by one turn. Any goroutine may call it.
+func (s *Store) Pace(req *wire.Request, queue wire.Queue) time.Duration {
 	p := &s.pacer
 	gap := time.Duration(p.gap.Load())
 	if gap == 0 || !req.Op.Writes() {
@@ -77,10 +77,7 @@ func (s *Store) Pace(req *wire.Request, ofNode bool) time.Duration {
 	if turns == 0 {
 		return 0
 	}
-	turn := &p.clients
-	if ofNode {
-		turn = &p.nodes
-	}
+	turn := &p.turns[queue]
 	*turn = min(max(*turn, now.Add(-paceSlack)).Add(time.Duration(turns)*gap), now.Add(maxPaceWait))
 	return max(turn.Sub(now), 0)
 }

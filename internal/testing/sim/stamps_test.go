@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // newStampedScript returns a cluster whose ranges remember a session for 6 s.
@@ -125,7 +126,7 @@ func (f *flooder) write(lead time.Duration) {
 		Op: wire.Delete, Range: ranges.FirstRange, Key: []byte("flood"), ID: wire.WriteID{Session: 1<<40 + f.session, Seq: 1},
 		Stamp: f.clock + lead, Deadline: clock.Never,
 	}
-	f.runFor(max(p.store.Pace(&req, false), ms))
+	f.runFor(max(p.store.Pace(&req, wire.ClientQueue), ms))
 	p.post(0, func() {
 		p.store.Submit(&req, func(resp wire.Response) { f.clock = max(f.clock, resp.Clock); f.answers[resp.Code]++ })
 	})
@@ -147,6 +148,27 @@ func TestASmallFollowerOfALargeLeaderKeepsFewSessions(t *testing.T) {
 			}
 			f.expectOutput("increment x", "increment x: ok 1\n")
 		})
+	}
+}
+
+// The leader takes the writes as version 0.1.0 does: without stamps, and with no wait for a turn.
+func TestASmallFollowerOfTheFirstVersionKeepsFewSessions(t *testing.T) {
+	if knownbug.Expect(t, "old-node-paces-no-sessions", "the follower keeps") {
+		return
+	}
+	const limit, memory = 12 << 10, 128 << 10
+	s := newLimitedScript(t, 3, limit)
+	p := s.node(1).process
+	for session := range wire.SessionID(4000) {
+		req := wire.Request{
+			Op: wire.Delete, Range: ranges.FirstRange, Key: []byte("flood"), ID: wire.WriteID{Session: 1<<40 + session, Seq: 1},
+			Since: p.Now(), Deadline: clock.Never,
+		}
+		p.post(0, func() { p.store.Submit(&req, func(wire.Response) {}) })
+		s.runFor(ms)
+		if kept := s.node(3).process.store.Stats().SessionBytes; kept > memory*5/4 {
+			t.Fatalf("the follower keeps %d bytes of sessions, on a node of %d", kept, memory)
+		}
 	}
 }
 
@@ -177,25 +199,42 @@ func TestAWriteInDoubtIsNotGivenUpForItsStamp(t *testing.T) {
 	}
 }
 
+// answerSoon returns what a node answers to req within 100 ms.
+func (s *script) answerSoon(at ranges.NodeID, req wire.Request) (got wire.Response) {
+	p := s.node(at).process
+	p.post(0, func() {
+		p.store.Submit(&req, func(resp wire.Response) { got = resp })
+		p.turnIn(0)
+	})
+	s.run("wait 100ms")
+	return got
+}
+
 // The leader's appends are lost for longer than sessions are kept, and commit when it cannot apply them. The others
 // can, and so forget a session that was used after the last entry that the leader has applied.
 func TestALeaderThatCannotApplyDoesNotTellAnOldClock(t *testing.T) {
 	s := newStampedScript(t)
-	submit := func(at ranges.NodeID, req wire.Request) (got wire.Response) {
-		p := s.node(at).process
-		p.post(0, func() {
-			p.store.Submit(&req, func(resp wire.Response) { got = resp })
-			p.turnIn(0)
-		})
-		s.run("wait 100ms")
-		return got
-	}
 	s.run("put a one\nstall n3\nwait 2s\ndrop from=n1 type=App\nput a two & quietly\nwait 9s")
 	write := wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("b"), Deadline: clock.Never}
 	s.run("put b one & quietly\nwait 100ms\nheal\nclog n1\nwait 300ms")
-	write.ID, write.Stamp = wire.WriteID{Session: 1, Seq: 1}, submit(1, wire.AskClock(write.Range, write.Key)).Clock
+	write.ID, write.Stamp = wire.WriteID{Session: 1, Seq: 1}, s.answerSoon(1, wire.AskClock(write.Range, write.Key)).Clock
 	s.run("crash n1\nlead r2 n2")
-	if got := submit(2, write); write.Stamp == 0 || got.Code != wire.OK {
+	if got := s.answerSoon(2, write); write.Stamp == 0 || got.Code != wire.OK {
+		t.Errorf("a write with the stamp %v ends as %s", write.Stamp, codeNames[got.Code])
+	}
+}
+
+// The same, but the clock is told before any of those entries has committed. The write comes within a second.
+func TestALeaderThatCannotCommitDoesNotTellAnOldClock(t *testing.T) {
+	if knownbug.Expect(t, "refused-write-ends-unknown", `a write with the stamp [1-9]\S* ends as forgotten`) {
+		return
+	}
+	s := newStampedScript(t)
+	s.run("put a one\nstall n3\nwait 2s\ndrop from=n1 type=App\nput a two & quietly\nwait 9s\nput b one & quietly\nwait 100ms")
+	write := wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("b"), Deadline: clock.Never}
+	write.ID, write.Stamp = wire.WriteID{Session: 1, Seq: 1}, s.answerSoon(1, wire.AskClock(write.Range, write.Key)).Clock
+	s.run("heal\nwait 500ms")
+	if got := s.answerSoon(1, write); write.Stamp == 0 || got.Code != wire.OK {
 		t.Errorf("a write with the stamp %v ends as %s", write.Stamp, codeNames[got.Code])
 	}
 }
