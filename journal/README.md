@@ -53,6 +53,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bug-getdel-in-doubt-loses-its-value.md)
 - [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
+- [After a second, a Redis write passes a later refusal of its key whose reply has not left (open)](bug-write-passes-a-later-refusal.md)
+- [A Redis write passes a refusal that its node is held up in sending (open)](bug-write-passes-a-held-up-refusal.md)
 - [After a refused `TxPipeline`, older go-redis returns the values of other keys (open)](bug-old-go-redis-shifts-replies.md)
 - [go-redis with `FullDuplex` sends a refused command again behind later ones of its key](bug-go-redis-reorders-a-stream.md)
 - [A Redis library's own resend can apply a write twice](bug-library-resends-a-write.md)

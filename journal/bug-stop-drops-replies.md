@@ -12,3 +12,6 @@ A client that reads nothing until it has sent its whole pipeline never got that 
 **Limits.** A node must exit, so a client that needs longer still loses the rest: one that needed 40 s lost 149 values of 230. So does one that drops the replies it has received when a later write fails. Only Linux is asked what it has yet to deliver.
 
 **Test.** `TestShutdownWaitsForASlowReader`, `TestShutdownLetsAClientFinishSendingItsPipeline` and `TestShutdownLeavesAClientThatNeverReads`. The tester's two cases then lost nothing, in 4 and 2 runs.
+
+Another independent tester reran both, and tried 15 MB of replies with and without TLS: a slow reader, one that had closed its sending side, one that flooded for 4 s first, and `QUIT` or a protocol error in place of the stop.
+None lost a value. With a client that never read, the node exited after 8.1 s. `TestShutdownWaitsForASlowReader` fails with the waits undone.

@@ -8,3 +8,5 @@ In 16 of 400 trials they got `TRYAGAIN` and `OK`, although both had been sent 0.
 **Fix and cost.** A doubt now lasts until [all that had arrived when its reply left](bug-write-passes-a-getset-without-room.md) has been read. The bytes are counted beneath TLS, so that includes what TLS holds.
 
 **Test.** `TestAWriteInTheNextTLSRecordDoesNotPassOneThatWasRefusedForLackOfMemory`. In the first case, run again, none of 200 passed.
+
+Another independent tester saw the test fail without the count. That tester's run of the case drew no refusal, and so shows nothing.

@@ -8,3 +8,5 @@ The last got `OK` in 5 of 5 trials, although it had arrived 0.8 s before the ref
 **Fix and cost.** A doubt now lasts until [all that had arrived when its reply left](bug-write-passes-a-getset-without-room.md) has been read.
 
 **Test.** `TestAWriteBehindAFullPipelineDoesNotPassOneThatWasRefused`. In the first case, run again, none of 5 passed.
+
+Another independent tester reran that, and none of 5 passed. The test fails without the count.

@@ -14,7 +14,10 @@ No doubt ends until a read of the socket has begun at that count or beyond. Neit
 
 **Cost.** An `ioctl` for each write of replies while a connection has a doubt, and an uncontended lock for each read of a socket. Neither was measured. A key stays refused while its error waits for a client that does not read.
 
-**What remains** belongs to [the late command](bug-late-command-passes-a-refusal.md). A reply counts as having left just before the call that hands it to the kernel, since a retry can come before that call returns.
-A command has arrived once all of it has, and under TLS all of its last record. The second of steady input runs from the write that failed for a reason of its own, and not from those that were refused behind it.
+**What remains.** A reply counts as having left just before the call that hands it to the kernel, since a retry can come before that call returns. That is [a bug of its own](bug-write-passes-a-held-up-refusal.md), now mended for clients that pipeline.
+The second of steady input runs from the write that failed for a reason of its own, and not from those that were refused behind it, [which is another](bug-write-passes-a-later-refusal.md).
+A command has arrived once all of it has, and under TLS all of its last record. One that ends later is [a late command](bug-late-command-passes-a-refusal.md).
 
 **Test.** `TestAWriteDoesNotPassAGetSetThatWaitedForRoom`, `TestAWriteDoesNotPassARefusalThatWaitsBehindLongReplies` and `TestAClientThatWaitsForEachReplyMayRepeatAWriteAtOnce`. In the first case, run again, none of 240 passed.
+
+Another independent tester reran the case, and none of 160 passed. A command that had half arrived when the refusal left was refused too. The first two limits above showed on real nodes.

@@ -8,3 +8,5 @@ Up to 78 of them got `TRYAGAIN` and `OK`.
 **Fix and cost.** A doubt now lasts until [all that had arrived when its reply left](bug-write-passes-a-getset-without-room.md) has been read. Whoever sends the reply asks the kernel, and does not depend on the reader.
 
 **Test.** `TestAWriteThatCameDuringAPauseDoesNotPassOneThatWasRefused`. In the first case, run again, none of 400 passed.
+
+Another independent tester reran that, and none of 400 passed. The test fails without the count. Pauses aimed at the instant of the reply found [a narrower case](bug-write-passes-a-held-up-refusal.md).

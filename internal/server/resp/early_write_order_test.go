@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/rawio"
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // In these tests a write reaches the node before the refusal of an earlier one leaves, and something keeps the two apart.
@@ -219,5 +220,94 @@ func TestAClientThatWaitsForEachReplyMayRepeatAWriteAtOnce(t *testing.T) {
 			c.sendRaw(encode("SET", "a", strings.Repeat("v", i%4*20<<10)))
 			c.expect("OK")
 		}
+	}
+}
+
+// A tardyPort's sockets call hold before they write a refusal.
+type (
+	tardyPort struct {
+		net.Listener
+		hold func()
+	}
+	tardySocket struct {
+		*rawio.Conn
+		hold func()
+	}
+)
+
+func (p tardyPort) Accept() (net.Conn, error) {
+	conn, err := p.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return tardySocket{rawio.Wrap(conn).(*rawio.Conn), p.hold}, nil
+}
+
+func (s tardySocket) Write(b []byte) (int, error) {
+	if bytes.Contains(b, []byte(tryAgain)) {
+		s.hold()
+	}
+	return s.Conn.Write(b)
+}
+
+// holdUpRefusal stops the node just before it writes a refusal, until another write of the key has been read.
+func holdUpRefusal(t *testing.T, greeting string) {
+	held, read := make(chan bool), make(chan bool)
+	var once sync.Once
+	c := open(t, func(d *frontend) {
+		d.port = tardyPort{d.port, func() {
+			once.Do(func() { close(held) })
+			<-read
+		}}
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			switch string(req.Value) {
+			case "refused":
+				return router.ErrNotApplied
+			case "last":
+				close(read)
+			}
+			return nil
+		}
+	}).dial()
+	c.script(greeting)
+	c.send("SET a refused")
+	<-held
+	time.Sleep(5 * quietTime)
+	c.send("SET a 2", "SET b last")
+	c.expect("-TRYAGAIN", "-TRYAGAIN", "OK")
+}
+
+func TestAWriteDoesNotPassARefusalThatIsHeldUpOnItsWayOut(t *testing.T) {
+	holdUpRefusal(t, "GET a => nil\nGET a => nil")
+}
+
+func TestAFirstPipelineDoesNotPassARefusalThatIsHeldUpOnItsWayOut(t *testing.T) {
+	if knownbug.Expect(t, "write-passes-a-held-up-refusal", "reply 1 is OK") {
+		return
+	}
+	holdUpRefusal(t, "GET a => nil")
+}
+
+// The client has been told of the first refusal for over a second. The reply to the next waits behind a slow one.
+func TestAWriteDoesNotPassALaterRefusalThatHasNotLeft(t *testing.T) {
+	if knownbug.Expect(t, "write-passes-a-later-refusal", "has passed a refusal") {
+		return
+	}
+	d := doubts{pipelines: true}
+	write := func(place uint64) *command {
+		c := &command{op: wire.Put, place: place, parts: make([]part, 1)}
+		c.parts[0].Key = []byte("a")
+		d.check(c)
+		return c
+	}
+	refused := write(1)
+	refused.fail(tryAgain, "refused")
+	d.add(refused)
+	d.answered = 1
+	d.told()
+	d.add(write(3))
+	d.heard(d.keys["a"].toldAt.Add(doubtTime), false, false)
+	if write(4).failed == "" {
+		t.Error("a write has passed a refusal whose reply has not left")
 	}
 }
