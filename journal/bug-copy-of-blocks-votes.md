@@ -10,6 +10,10 @@ B and C start with the same bytes in both, and hear the same silence from A. In 
 The argument also covers a clone made from blocks, a machine rolled back with its memory, a file system's own snapshot, old contents that are written into the files that are there (as by `rsync -r --inplace`), and going back to a directory whose copy has run in its place. It covers a witness that
 is up but knows nothing, too: one that no heartbeat reached in time, or that restarted within a second of it.
 
+**Range IDs.** Such a disk also numbers new ranges as its original did, which is [mended only for copies that are noticed](bug-copy-reuses-range-ids.md). An independent tester showed it on five nodes, with an image of ext4, before and after that fix.
+Two ranges were `r1000010000`. When all nodes were back, two sound nodes took the other range's log for a fork and set their stores aside. Their keys and the system range were then unavailable, and `status` warned of lost writes.
+A random leap at every start would make that rarer, but use up IDs, and do nothing for a machine that is rolled back with its memory. It has not been tried, and no test shows this part.
+
 **What was done.** [Copies of files](bug-copied-directory-votes.md) are caught. `touch LOCK` makes a copy of blocks count as one. Once a witness returns, [its log is kept and the loss is reported](bug-forked-log-is-overwritten.md), with [rare exceptions](bug-fork-beyond-comparison.md).
 
 **Test.** `TestForgetfulVoterFromABlockSnapshot` is expected to fail. `TestForgetfulControlPowerCutWithOneNodeDown` is the first run. Both need root, for a loop device.

@@ -12,3 +12,6 @@ Both parts were `r1000010000`. When all nodes were back, a replica of one took t
 **What it leaves.** A copy that the node cannot tell from its original does not leap. That is part of [an open bug](bug-copy-of-blocks-votes.md).
 
 **Test.** `TestACopyDoesNotReuseTheRangeIDsOfItsOriginal`. The five nodes lost keys in both runs without the fix, and kept them with it.
+
+An independent tester ran the five nodes again, and every key was kept. The test failed in four runs of four without the fix, and passed in 19 of 19 with it, nine of them on one crowded core.
+With an image of the disk in place of `cp -a`, the ID was still given out twice, so the README now lists that.

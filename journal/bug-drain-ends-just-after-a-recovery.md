@@ -9,3 +9,6 @@
 **Cost.** A new field in a call between nodes. A recovery that is interrupted before its record still leaves it to the reports.
 
 **Test.** `TestANodeThatARecoveryFillsIsNotRemovedBeforeItReports`.
+
+An independent tester ran the first case seven times, and the drain always waited. Once three nodes were added it ended, and the cluster served without the drained node.
+The test fails without `refill`, and also if that still counts the earlier reports. It does not cover how a recovery chooses `Filled`.

@@ -9,3 +9,6 @@
 **Cost.** Under such splits `verify` must be run again. The answer has a new field, which 0.1.0 ignores. A range whose voters all run 0.1.0 is taken to cover what was listed, as before.
 
 **Test.** `TestVerifyDoesNotPassKeysThatKeepSplittingOff`. It depends on a race, so without the fix it does not fail every time.
+
+An independent tester ran `verify` 41 times on sound clusters: under a sequential load with ranges of 1 MiB, amid drains and up to 20 splits a second, with bounds that are not text, and beside 0.1.0. It never reported keys as split off.
+Three runs failed for a range that moved or changed leader in the last round, and one of 30 without the fix failed for a busy range. The test failed in four runs of four without the fix, and passed in 17 of 17 with it, nine of them on one crowded core.

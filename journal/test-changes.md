@@ -1370,7 +1370,9 @@ For each new connection the proxy searched all nodes' descriptors, one connectio
 An independent check judged that as strict: a search counts only for connections that were open before it began, so a cut still holds every link between nodes. Of 2,800 connections from four processes, both versions gave each to its owner. The longest wait fell from 19 s to 0.17 s.
 
 `clients-give-up` asked whether a call's context had ended only after it had recorded the call, and so blamed a refusal that came first. It now asks as the call returns, and takes a deadline that has passed for an end.
-The tester who found that proposed it, and that check wrote it. These lines have yet to be judged by a third.
+The tester who found that proposed it, and that check wrote it.
+An independent tester read it, and judged it as strict. The promise is about errors that the context causes, and only a context that ended after the call had returned is newly excused. One whose timer is late now counts, which is stricter. A refusal in the instant before the end can still be blamed wrongly.
+
 An independent tester judged that change to `fillBesideAHistory`, the field `upgraded` of the Redis port's fake cluster, and the longer `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff`. Each is as strict as before, or stricter. The tester added a `split` to the end of the last.
 
 ## The spans of an interrupted recovery
