@@ -9,4 +9,4 @@ In 16 of 400 trials they got `TRYAGAIN` and `OK`, although both had been sent 0.
 
 **Test.** `TestAWriteInTheNextTLSRecordDoesNotPassOneThatWasRefusedForLackOfMemory`. In the first case, run again, none of 200 passed.
 
-Another independent tester saw the test fail without the count. That tester's run of the case drew no refusal, and so shows nothing.
+Another independent tester reran that: 178 of 200 were refused, and none was passed. The test fails without the count.
