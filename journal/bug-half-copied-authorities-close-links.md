@@ -11,3 +11,10 @@ On the node that still had its old certificate, `ca.crt` was cut short within th
 A file that is cut just between two authorities, or within the ten bytes that begin one, looks whole. To rule that out, copy it under another name and rename it.
 
 **Test.** `TestHalfCopiedAuthoritiesAreIgnored`. The tester wrote the fix.
+
+**Independent test.** A second tester found that its test fails with the fix undone, and that a file which is empty, cut short or ends in zeros is logged and closes no links on real nodes. But the fix had two faults.
+A last authority that was commented out with `#` counted as unfinished, so the file was ignored and that authority's admin could still read, in two runs of two. Before the fix it was refused.
+And an authority that lacked a line, or was cut short before a whole one, was still skipped without a warning, so no range answered until the file was mended.
+
+That tester mended both: a file is broken if fewer blocks can be read than lines begin one. The admin is then refused, and those files are logged and leave no gap over 0.1 s.
+So a changed file with a certificate that Go cannot parse is ignored too. The test is `TestBrokenAuthoritiesAreIgnoredButCommentsAreNot`.

@@ -33,3 +33,4 @@ For nodes that do not know, `TestANewLinkThatIsJammedNeedsNoTimeout` and `TestAN
 Mended links kept small packets across restarts of both ends in turn, and lost them within seconds of the dead node's return. With only one node's links jammed, they did not spread to the others'. No count was wrong, also beside 0.1.0.
 
 An independent tester of the small packets on a new link read the change, and found no fault. Its two tests fail with it undone. No real link was jammed for that check.
+Another jammed the link between two real nodes, with the third dead. With both restarted (three times), or the jam begun while one was down (once), there was a gap of 3 to 4 s, and 11 or 12 s after the restart one of 4.1 s. Before the fix the gap was 7.3 or 7.4 s. No count was wrong.

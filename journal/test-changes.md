@@ -1379,7 +1379,8 @@ An independent tester judged that change to `fillBesideAHistory`, the field `upg
 The simulator's tally takes the bounds of [`Interrupted`](bug-record-hides-an-emptied-span.md) from a new type. An independent check judged it as strict: it excuses the same keys as before.
 
 ## A lower ceiling for the heap's loan
-`TestACrowdedHeapBorrowsOnlyWhatIsUnused` now demands that [a loan](bug-large-writers-starve-a-light-client.md) leave a quarter of the memory unused, where it demanded only that it fit. Nobody but its author has judged this.
+`TestACrowdedHeapBorrowsOnlyWhatIsUnused` now demands that [a loan](bug-large-writers-starve-a-light-client.md) leave a quarter of the memory unused, where it demanded only that it fit.
+An independent tester judged it stricter: only that bound has changed, the least loan is still demanded, and it fails with the change undone.
 ## `DBSIZE` and expired keys
 `TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests` [is no longer expected to fail](bug-dbsize-counts-expired-keys.md). It times a sweep, so it is `heavy` where it was `long`. Its load, timing and limit are the same.
 ## Disasters without stamps, and queues for turns

@@ -138,6 +138,36 @@ func TestHalfCopiedAuthoritiesAreIgnored(t *testing.T) {
 	})
 }
 
+func TestBrokenAuthoritiesAreIgnoredButCommentsAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, next := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
+		node, peer := old.keyring("n", Node), next.keyring("n", Node)
+		own, other := string(must(os.ReadFile(filepath.Join(node.dir, caFile)))), string(must(os.ReadFile(filepath.Join(peer.dir, caFile))))
+		write := func(k *Keyring, authorities string) {
+			must(0, os.WriteFile(filepath.Join(k.dir, caFile), []byte(authorities), 0o600))
+			time.Sleep(recheckAfter)
+		}
+		write(peer, own+other)
+		lines := strings.SplitAfter(other, "\n")
+		for _, c := range []struct {
+			name, file string
+			trusted    bool
+		}{
+			{"lacks a line", own + strings.Replace(other, lines[3], "", 1), true},
+			{"is cut short before a whole one", strings.Join(lines[:4], "") + own, true},
+			{"is commented out", own + "# " + strings.Join(lines, "# "), false},
+			{"gives way to a block of another kind", own + "-----BEGIN X509 CRL-----\nAAAA\n-----END X509 CRL-----\n", false},
+		} {
+			write(node, own+other)
+			must(0, shake(peer.Dialing(), node.Serving()))
+			write(node, c.file)
+			if err := shake(peer.Dialing(), node.Serving()); (err == nil) != c.trusted {
+				t.Errorf("with an authority that %s: %v", c.name, err)
+			}
+		}
+	})
+}
+
 func TestAClientTakesARenewalWithALowerRole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ca := must(NewAuthority(t.TempDir()))
