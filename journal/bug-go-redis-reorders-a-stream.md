@@ -7,7 +7,7 @@ With the default options, or with `MaxRetries: -1`, none did.
 The node gave [the bare word](bug-go-redis-repeats-a-pipeline.md), which the library hands to its caller, only if it could see a write behind the refused command. In a stream that write has often not been sent yet.
 
 **Fix, in part.** A connection of go-redis counts as a stream once new input has come while it awaited a reply, and that input was not the rest of a long pipeline. From then on all its refusals are the bare word, also those of reads.
-An ordinary pipeline is sent in one piece and then waited for, so other uses of the library get what they got before.
+An ordinary pipeline is sent in one piece and then waited for, so other uses of the library get what they got before, except on a slow link (see the end).
 
 | The tester's case, one run each | Applied out of order | `TRYAGAIN`s that reached a plain go-redis client beside it, in about 1,370 `SET`s |
 |---|---|---|
@@ -28,3 +28,7 @@ So the last row was tried. It was not kept, since it breaks the specified form `
 An independent tester repeated the case with commands of over 1 KiB, and 4 to 12 applied out of order in six streams of eight. After a read that long, any input was taken for the rest of a pipeline.
 Input that follows a pause of 10 ms between two commands now counts as a stream too (`TestGoRedisIsSeenToStreamLongCommands`). Then one command was out of order, in a stream that sent every 2 ms.
 So until its first such pause, a stream of long commands is still not seen: a long pipeline looks the same.
+
+A second independent tester sent ordinary pipelines of up to 100 KB, and found a cost. If the network pauses for 10 ms exactly between two commands, while earlier ones are unanswered, the connection is taken for a stream.
+Through a proxy that passed 14,480 bytes every 15 ms, that befell 10 of 12 connections whose commands fitted those bursts, and none of 12 others; without the proxy or without this change, none of 24.
+Such a connection gets the bare word from then on, and so no retries from the library. The change is kept, since that refusal is true, and a write out of order is worse.

@@ -11,5 +11,9 @@ The saved time is for one voter on each node, and for none on a node that was on
 Later elections and splits change nothing, as before.
 
 **Cost.** After a change of planner, `wait` returns only when the voters have answered any leaders that are new too. That is a round trip, or up to a second more with leaders of 0.1.0.
+If a voter of the system range has a full disk, it can take about 4 s.
 
 **Test.** `TestANewPlannerDoesNotVouchForAnUnprovenVoter`. The real cases, with the node down and with it dead, failed before and pass now.
+
+An independent tester changed the planner on real nodes with others dead, paused, wiped, full or of 0.1.0, with ranges down, and amid splits and drains, and found no fault.
+The status never stayed stale for this reason for over 4 s, and `wait`, `drain`, `recover`, `backup`, `split` and `verify` did not hang. The test fails without the fix.
