@@ -75,6 +75,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A cluster of busy, small machines does not stay even](bug-slow-machines-never-stay-even.md)
 - [A sound store can be set aside behind a leader that runs 0.1.0](bug-sound-store-behind-an-old-leader.md)
 - [A slow node keeps its leaders while its peers are busy](bug-slow-node-among-busy-ones.md)
+- [`split` can stay with a node that is cut off, and fail after a minute (open)](bug-split-stays-with-a-cut-off-node.md)
 - [A starved node refuses some of a bulk load (open)](bug-starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bug-starved-nodes-fail-requests.md)
 - [A leader whose clock stands still gives stale reads](bug-stopped-clock-breaks-a-lease.md)

@@ -21,4 +21,6 @@ With the planner's node cut off, and then another, `ranges --unavailable` was be
 
 An independent tester cut off one node of three, in clusters of 0.2.0, of 0.1.0 and of both. `status`, `ranges`, `moves`, `set`, `upgrade` and `events` all went by the others.
 But `split`, which [must not await a status](bug-split-waits-for-the-planner.md), stayed with that node, and failed after a minute, as it had before. A node that reaches no other now refuses a split, so the command tries its next address.
-The first test above shows that too. Through a node of 0.1.0, or one that is cut off together with another, `split` still ends with an error after a minute.
+The first test above shows that too. Through a node of 0.1.0, or one that is cut off together with another, `split` [still ends with an error after a minute](bug-split-stays-with-a-cut-off-node.md).
+Another tester found that so it does if the node is cut off just before the command. After 8 s the split went by the others in 1.1 s, and a cluster of one node still splits.
+With two nodes of three killed, the third refuses after 5 s, and says that it is cut off, since that looks the same.

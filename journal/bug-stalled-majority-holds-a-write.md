@@ -16,3 +16,6 @@ The router remembers that a range was called unavailable until it has news of it
 **Cost.** If an election takes over 500 ms, a write that is nearly out of time backs off or is refused, where it might have been held until the election ended. It is safe to retry.
 
 **Test.** `TestAWriteToAStalledMajorityIsRefusedBeforeItsDeadline` and `TestAnUnavailableRangeKeepsItsReserveWhoeverRefusesLast`.
+
+An independent tester ran the case again: all 1,131 writes were refused, and none took over 2.2 s. `no-majority` and `disk-stall-two` held with seed 1061427, and each test fails with its part undone.
+With one node of three paused or killed, three times each, none of 6,709 Redis writes was refused. When a lost majority came back, refusals were no more than before the fix (286 against 561, in one run each). Go clients with short deadlines were not tried.

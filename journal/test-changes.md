@@ -1387,3 +1387,7 @@ An independent tester judged it stricter: only that bound has changed, the least
 `TestDisasters` shares its list of rare states with the new `TestRecoveryWithoutStamps`. An independent tester judged it as strict: the list is the same, and every seed draws what it did, since stamps were always on.
 
 The callers of `Store.Pace` name a `wire.Queue` in place of a flag, and `TestALeaderThatCannotApplyDoesNotTellAnOldClock` shares its way to submit. No assertion has changed.
+
+## Nodes that are cut off together
+The cluster of `startFaulty` can now [set a group of nodes apart](bug-split-stays-with-a-cut-off-node.md). No earlier test does so, and their links are cut as before.
+The `split` at the end of `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` was judged by another tester: it only adds a demand, and fails with its fix undone.

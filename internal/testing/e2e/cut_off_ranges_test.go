@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // The other two nodes serve every range, and the command has their addresses too.
@@ -42,4 +44,34 @@ func TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff(t *testing.
 	}
 
 	c.run("split", "m") // That node could never carry it out.
+}
+
+// The first two nodes in --addr reach only each other. The other three are a majority of every range.
+func TestASplitPassesOverTwoNodesThatAreCutOffTogether(t *testing.T) {
+	long(t)
+	if knownbug.Expect(t, "split-stays-with-a-cut-off-node", "the split stays with a node that is cut off") {
+		return
+	}
+	c := startFaulty(t, 3)
+	c.wait()
+	c.run("moves", "pause")
+	pair, err := c.Add(testContext(t), 2)
+	check(t, err)
+	c.wait()
+	for _, n := range pair {
+		c.apart.Store(n.Listen, true)
+	}
+	defer c.apart.Clear()
+	sound := c.Node(0)
+	eventually(t, func() error {
+		_, err := sound.Run(testContext(t), "split", "c")
+		return err
+	})
+	awaitOutput(t, pair[0], "If that node is cut off", "status")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := c.Run(ctx, "split", "m", "--addr", pair[0].Listen+","+pair[1].Listen+","+sound.Listen); err != nil {
+		t.Errorf("the split stays with a node that is cut off: %v", err)
+	}
 }

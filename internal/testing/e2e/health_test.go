@@ -27,6 +27,7 @@ type faultyCluster struct {
 
 	blocked  sync.Map // The addresses that no node can connect to.
 	isolated sync.Map // The indexes of the nodes that can connect to no other.
+	apart    sync.Map // The addresses of the nodes that reach only each other.
 }
 
 func startFaulty(t *testing.T, nodes int) *faultyCluster {
@@ -35,7 +36,9 @@ func startFaulty(t *testing.T, nodes int) *faultyCluster {
 		proxy, err := faultinject.NewProxy(func(addr string) faultinject.Link {
 			_, blocked := c.blocked.Load(addr)
 			_, isolated := c.isolated.Load(n.Index)
-			cut := addr != n.Listen && (blocked || isolated)
+			_, fromApart := c.apart.Load(n.Listen)
+			_, toApart := c.apart.Load(addr)
+			cut := addr != n.Listen && (blocked || isolated || fromApart != toApart)
 			return faultinject.Link{CutOut: cut, CutIn: cut, Lossy: true}
 		}, func(faultinject.Report) {})
 		if err == nil {
