@@ -12,7 +12,8 @@ is up but knows nothing, too: one that no heartbeat reached in time, or that res
 
 **Range IDs.** Such a disk also numbers new ranges as its original did, which is [mended only for copies that are noticed](bug-copy-reuses-range-ids.md). An independent tester showed it on five nodes, with an image of ext4, before and after that fix.
 Two ranges were `r1000010000`. When all nodes were back, two sound nodes took the other range's log for a fork and set their stores aside. Their keys and the system range were then unavailable, and `status` warned of lost writes.
-A random leap at every start would make that rarer, but use up IDs, and do nothing for a machine that is rolled back with its memory. It has not been tried, and no test shows this part.
+So every restart now skips up to 10,000 IDs, at random. Two runs from one disk then meet with a chance of about one in 10,000 for each range that they make. A node's IDs last for 67,000 starts, where they lasted for 100,000, which is why the leap is no longer.
+The five nodes were run once more, and kept every key. It does nothing for a machine that is rolled back with its memory. `TestTwoStartsFromOneDiskSeldomShareARangeID` fails without it. No test shows what is left of this part.
 
 **What was done.** [Copies of files](bug-copied-directory-votes.md) are caught. `touch LOCK` makes a copy of blocks count as one. Once a witness returns, [its log is kept and the loss is reported](bug-forked-log-is-overwritten.md), with [rare exceptions](bug-fork-beyond-comparison.md).
 

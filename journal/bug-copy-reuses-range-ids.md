@@ -9,7 +9,7 @@ Both parts were `r1000010000`. When all nodes were back, a replica of one took t
 
 **Cost.** Each such start uses up as many as a million of the node's billion IDs, which last for over 5,000 of them. No format changes.
 
-**What it leaves.** A copy that the node cannot tell from its original does not leap. That is part of [an open bug](bug-copy-of-blocks-votes.md).
+**What it leaves.** A copy that the node cannot tell from its original leaps by less. That is part of [an open bug](bug-copy-of-blocks-votes.md).
 
 **Test.** `TestACopyDoesNotReuseTheRangeIDsOfItsOriginal`. The five nodes lost keys in both runs without the fix, and kept them with it.
 

@@ -35,9 +35,10 @@ func newRangeIDs(node ranges.NodeID, next, reserved uint64) *rangeIDs {
 
 // firstRangeID returns the number from which a boot gives out IDs. The original of a copied directory may have given out
 // those that follow reserved, and so may another copy. So a copy leaps, by a random share of what is left.
+// A copy of blocks looks like any restart, so those leap too, but by less.
 func firstRangeID(reserved uint64, copied bool) uint64 {
 	if !copied {
-		return reserved
+		return reserved + rand.N(min(reserved, rangeIDsAhead)+1)
 	}
 	leap := (rangeIDsPerNode - min(reserved, rangeIDsPerNode)) / 2000
 	return reserved + leap + rand.N(leap+1)
