@@ -15,3 +15,6 @@ But the machine was saturated by then, and calls were refused after a second wit
 A queue for each credential and host would help clients that share neither with the flood, and has not been tried.
 
 **Test.** `TestABurstOfNewSessionsDoesNotWaitForAFloodOfNewConnections`, which is expected to fail. For what is mended, `TestABurstOfNewSessionsDoesNotWaitForAFlood` and `TestOnlyAConnectionThatKeepsWaitingIsTakenForAFlood`.
+
+**Independent test.** Another tester repeated both floods on a real node. None of 16 clients had a call refused, and the slowest call took 0.73 s, against 0.67 s before pacing. The node took 89 MiB, and a small follower of a large leader 84 MiB under stamps 120 s ahead.
+With half of 200 connections reconnecting, the node took 116 MiB, and most clients had calls refused, as before pacing. The new tests fail without the fix.

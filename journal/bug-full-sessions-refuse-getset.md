@@ -25,3 +25,6 @@ The results could be kept on disk alone, where the sessions' records have them a
 
 **Independent test** of the first fix. A flood of new sessions held three real nodes around the limit, while they were killed, stopped and paused, and the range was split. 16 connections sent 306,000 `GETSET`s, `GETDEL`s and `SET`s with `GET`, alone and in pipelines, of values up to 600 bytes.
 No value was returned twice, or lost but by a write that ended as unknown, and only writes of busy keys were refused. The test fails without the fix. But the room of one byte that it first left [let sessions pass their limit](bug-one-byte-opens-a-session.md), which is mended.
+
+**Pacing has widened it,** since a leader now heeds its followers. An independent tester filled a follower of 128 MiB through a leader of 8 GiB, with stamps 120 s ahead. In the 12 s after that flood, eight connections sent `GETSET`s of 5,000 bytes to one key.
+In two runs 11% and 7% got `TRYAGAIN`, and none did before pacing or without the flood. Pipelined `INCR`s of one key ran at under half their speed, and none was refused. That is the price of keeping the follower within its memory.

@@ -10,4 +10,5 @@
 
 **Test.** `TestASessionWhoseStampIsAheadIsForgottenWhenDue`. That seed passes too, as do 91023220 and 91043365, which failed alike.
 
-**Independent test.** An independent tester read the change, and found no fault. The test fails without it. It was not tried on real nodes.
+**Independent test.** An independent tester read the change, and found no fault. The test fails without it.
+Another wrote to three real nodes with stamps 30 s ahead. They forgot those sessions after 107 s, and after 159 s before the fix.

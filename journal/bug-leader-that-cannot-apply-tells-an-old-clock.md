@@ -13,4 +13,5 @@ Its successor had applied the rest, and with them had forgotten sessions that we
 
 **Test.** `TestALeaderThatCannotApplyDoesNotTellAnOldClock`. The seed passes at its commit with the fix.
 
-**Independent test.** An independent tester read the change, and found no new fault. The test fails without it, and what it leaves now has a test too. It was not tried on real nodes.
+**Independent test.** An independent tester read the change, and found no new fault. The test fails without it, and what it leaves now has a test too.
+Another kept three real nodes over their budget for sessions, and six times delayed the leader's flushes and then killed it. All 900 `drover put`s succeeded, and none was lost. That shows no harm, but did not lose appends as the seed did.

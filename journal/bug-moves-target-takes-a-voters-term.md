@@ -11,4 +11,5 @@ A replica leaves time to a candidate that it has voted for. The target had a lon
 
 **Test.** The script `mute_node_succeeds_a_clogged_leader`. Of 120 variants, with flushes of 120 to 230 ms and other moments for the clog, 10 failed before, and none does now. One with 250 ms [still does](bug-rare-silences.md).
 
-**Independent test.** An independent tester read the change, and found no fault. The test fails without it. It was not tried on real nodes.
+**Independent test.** An independent tester read the change, and found no fault. The test fails without it.
+Another killed and paused five real nodes 27 times during 147 moves. None of 11,507 confirmed writes was lost, no increment applied twice, and `verify` agreed. That had no slow disks, and did not time the elections.

@@ -11,4 +11,5 @@ That took the next campaign, which had backed off to over a second, and then the
 
 **Test.** The script `seeder_offers_the_whole_after_its_part`. The seed passes too.
 
-**Independent test.** An independent tester read the change, and found no fault. The test fails without it. It was not tried on real nodes.
+**Independent test.** An independent tester read the change, and found no fault. The test fails without it.
+Another had a real node miss three splits, and return as one of the other two was killed. Writes were taken after 2.9 s, five times out of five, and no value was wrong. It took as long before the fix, so that shows only that it does no harm.

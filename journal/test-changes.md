@@ -1388,6 +1388,8 @@ An independent tester judged it stricter: only that bound has changed, the least
 
 The callers of `Store.Pace` name a `wire.Queue` in place of a flag, and `TestALeaderThatCannotApplyDoesNotTellAnOldClock` shares its way to submit. No assertion has changed.
 
+**Verdict** of another independent tester on those two: as strict. The client's and the node's queue stand where false and true did, and the shared function is the old one with the same wait. The two new tests of the queue for floods fail when it is undone, and passed 20 runs.
+
 ## Nodes that are cut off together
 The cluster of `startFaulty` can now [set a group of nodes apart](bug-split-stays-with-a-cut-off-node.md). No earlier test does so, and their links are cut as before.
 The `split` at the end of `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` was judged by another tester: it only adds a demand, and fails with its fix undone.
