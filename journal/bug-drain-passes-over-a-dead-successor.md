@@ -9,4 +9,7 @@
 
 **Cost.** Until then the command waits for any machine at whose address a dead store is listed, even if that kept nothing.
 
-**Test.** `TestADrainWaitsWhileADeadSuccessorMayKeepACopy`. In the tester's script the drain now waits, and the second recovery gives the keys back. The tester wrote this fix, and nobody else has yet tried to break it.
+**Test.** `TestADrainWaitsWhileADeadSuccessorMayKeepACopy`. In the tester's script the drain now waits, and the second recovery gives the keys back. The tester wrote this fix.
+
+Another independent tester reran that script, saw the test fail without the fix, and looked on real nodes for a wait without end. With an empty, dead successor the drain ended at once in a healthy cluster, and if `recover` had named that store as lost.
+It waited while a range was down, and ended once that served. After a recovery that left two nodes it waited, needlessly, until a third joined. That is the cost above, and no other such wait was found.

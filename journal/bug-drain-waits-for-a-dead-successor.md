@@ -4,7 +4,7 @@
 
 **Cause.** It [waits for a later store to be removed](bug-drained-machine-fills-again.md), and a dead one is removed only if it is drained too.
 
-**Fix.** It does not wait for a dead store that holds nothing.
+**Fix.** It does not wait for a dead store that holds nothing, [unless its files may be needed](bug-drain-passes-over-a-dead-successor.md).
 
 **Test.** `TestADrainDoesNotVouchForAMachineThatHasJoinedAgain`.
 

@@ -1393,3 +1393,10 @@ The callers of `Store.Pace` name a `wire.Queue` in place of a flag, and `TestALe
 ## Nodes that are cut off together
 The cluster of `startFaulty` can now [set a group of nodes apart](bug-split-stays-with-a-cut-off-node.md). No earlier test does so, and their links are cut as before.
 The `split` at the end of `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` was judged by another tester: it only adds a demand, and fails with its fix undone.
+
+## The rest of the changes since 5e5ccad
+An independent check read every line that was removed or changed in a test, script, kept patch or checker, up to 5671772. It wrote none of them. These lacked a verdict, and none is less strict.
+- `TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests` is stricter without its mark, and fails with the fix undone: 20,080 keys for 80. CI runs `heavy` tests as it does `long` ones, but one at a time.
+- `.ci/run` runs the same commands with the same seeds and limits. The two lists for the race detector together are all packages, and a failure of the one in the background fails the script at `wait`.
+- `startFaulty` cuts what it did while no node is set apart.
+- `Narrow` has a second argument in the simulator and two fakes, which ignore it. The simulator's `maxSessionBytes` is zero, as before, unless a new test sets it. Its survivors keep no reports, as before, and now say so.
