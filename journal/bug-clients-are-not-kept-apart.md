@@ -14,3 +14,5 @@ Shares of the CPU and a listener for peers would be new features, the second wit
 **Test.** `TestAHogEvictsNoClientThatSharesItsCredential`. `TestAHogEvictsNoClientThatSharesItsCredentialAndHost` is expected to fail. The delays depend on the machine, so no test shows them.
 
 **Independent test.** A tester read the change, and found no fault. The first test fails with it undone. It was not tried on real nodes.
+
+On a real node with TLS and 128 MiB, an independent tester opened 500 Redis connections from one address, beside 20 idle ones from another with the same certificate. All 20 stayed open, where none did before the fix. From the same address all 20 were closed, as is said above.

@@ -14,3 +14,6 @@ It still lasts for an eighth of its time, which is 9 s for a full range. A new l
 Counting whenever a range is overdue would mend only databases with under 10,000 live keys, and [more counts would be refused](bug-dbsize-refuses-a-slow-count.md).
 
 **Test.** `TestARangeRestsLessAfterASweepIfManyKeysExpire`, and on a real node `TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests`. What is left has `TestTheEstimateLeavesOutExpiredKeysThatWaitForASlowSweep`, which is expected to fail.
+
+**Independent test.** An independent tester reran the case that first showed it, and `DBSIZE` was right at the second look, 4 s after the first. With 500,000 short-lived keys beside 80 MB, amid splits, kills and pauses, no lasting key was lost, the replicas agreed, and the count was exact 4 s after the load.
+The unit test fails with the fix undone. The test on a real node passed 46 times of 46, also with seven copies on one core.

@@ -23,3 +23,4 @@ Giving back the credit of the earlier calls was not tried: a busy range seems si
 By the code, a scout that is a key's queue takes no credit for its later commands either, until it is empty or has to find a node again. No harm from that was shown.
 
 An independent tester of the scout from the queue read the change, and found no fault. `TestACallThatWaitsAsARangeFallsSilentIsServed` fails with it undone. No real range was silenced for that check.
+Another silenced one on five real nodes, by pausing its followers under deep Redis pipelines. In 14 trials no write to a sound range of the same leader was refused or applied twice; the longest took 1.2 s. None was refused without the change either, so that shows no harm, but not the gain. `overload-one-client` and `overload-redis` passed.

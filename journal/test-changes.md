@@ -1383,6 +1383,8 @@ The simulator's tally takes the bounds of [`Interrupted`](bug-record-hides-an-em
 An independent tester judged it stricter: only that bound has changed, the least loan is still demanded, and it fails with the change undone.
 ## `DBSIZE` and expired keys
 `TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests` [is no longer expected to fail](bug-dbsize-counts-expired-keys.md). It times a sweep, so it is `heavy` where it was `long`. Its load, timing and limit are the same.
+An independent tester judged it stricter: it must now pass, and `.ci/run` still runs it.
+
 ## Disasters without stamps, and queues for turns
 `TestDisasters` shares its list of rare states with the new `TestRecoveryWithoutStamps`. An independent tester judged it as strict: the list is the same, and every seed draws what it did, since stamps were always on.
 
