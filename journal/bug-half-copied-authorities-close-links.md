@@ -18,3 +18,6 @@ And an authority that lacked a line, or was cut short before a whole one, was st
 
 That tester mended both: a file is broken if fewer blocks can be read than lines begin one. The admin is then refused, and those files are logged and leave no gap over 0.1 s.
 So a changed file with a certificate that Go cannot parse is ignored too. The test is `TestBrokenAuthoritiesAreIgnoredButCommentsAreNot`.
+
+A third tester found that no such file keeps a node from starting. But if a node had started with a cut or indented certificate in the file, every later change to it was ignored, so a removed authority's admin could still read, in two runs of two. With 0.1.0 it could not.
+That tester mended it: a file is ignored only if it has more broken certificates than the one in use. So on such a node, a copy that is cut short before the old broken entry is used, as if it were whole. The test is `TestAnAuthorityIsRemovedBesideOneThatWasAlwaysBroken`.

@@ -1394,6 +1394,7 @@ The callers of `Store.Pace` name a `wire.Queue` in place of a flag, and `TestALe
 
 ## Nodes that are cut off together
 The cluster of `startFaulty` can now [set a group of nodes apart](bug-split-stays-with-a-cut-off-node.md). No earlier test does so, and their links are cut as before.
+An independent tester read it, and judged it as strict: the group can only add cuts, and adds none while it is empty.
 The `split` at the end of `TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff` was judged by another tester: it only adds a demand, and fails with its fix undone.
 
 ## The rest of the changes since 5e5ccad

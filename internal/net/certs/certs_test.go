@@ -168,6 +168,31 @@ func TestBrokenAuthoritiesAreIgnoredButCommentsAreNot(t *testing.T) {
 	})
 }
 
+func TestAnAuthorityIsRemovedBesideOneThatWasAlwaysBroken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, next := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
+		node, peer := old.keyring("n", Node), next.keyring("n", Node)
+		own, other := string(must(os.ReadFile(filepath.Join(node.dir, caFile)))), string(must(os.ReadFile(filepath.Join(peer.dir, caFile))))
+		write := func(k *Keyring, authorities string) {
+			must(0, os.WriteFile(filepath.Join(k.dir, caFile), []byte(authorities), 0o600))
+			time.Sleep(recheckAfter)
+		}
+		broken := other[:200] + "\n"
+		write(peer, own+other)
+		write(node, broken+own+other)
+		node = must(Open(node.dir, nil))
+
+		write(node, broken+own+other[:300])
+		if err := shake(peer.Dialing(), node.Serving()); err != nil {
+			t.Errorf("a half-copied file was used: %v", err)
+		}
+		write(node, broken+own)
+		if shake(peer.Dialing(), node.Serving()) == nil {
+			t.Error("the removed authority is still trusted")
+		}
+	})
+}
+
 func TestAClientTakesARenewalWithALowerRole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ca := must(NewAuthority(t.TempDir()))
