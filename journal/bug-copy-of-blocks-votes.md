@@ -14,6 +14,7 @@ is up but knows nothing, too: one that no heartbeat reached in time, or that res
 Two ranges were `r1000010000`. When all nodes were back, two sound nodes took the other range's log for a fork and set their stores aside. Their keys and the system range were then unavailable, and `status` warned of lost writes.
 So every restart now skips up to 10,000 IDs, at random. Two runs from one disk then meet with a chance of about one in 10,000 for each range that they make. A node's IDs last for 67,000 starts, where they lasted for 100,000, which is why the leap is no longer.
 The five nodes were run once more, and kept every key. It does nothing for a machine that is rolled back with its memory. `TestTwoStartsFromOneDiskSeldomShareARangeID` fails without it. No test shows what is left of this part.
+Another independent tester reran the five nodes, which kept every key, and saw the test fail without the leap. Three nodes went from 0.1.0 to this version and back twice, with splits each time, and reused no ID.
 
 **What was done.** [Copies of files](bug-copied-directory-votes.md) are caught. `touch LOCK` makes a copy of blocks count as one. Once a witness returns, [its log is kept and the loss is reported](bug-forked-log-is-overwritten.md), with [rare exceptions](bug-fork-beyond-comparison.md).
 
