@@ -1403,3 +1403,7 @@ An independent check read every line that was removed or changed in a test, scri
 - `.ci/run` runs the same commands with the same seeds and limits. The two lists for the race detector together are all packages, and a failure of the one in the background fails the script at `wait`.
 - `startFaulty` cuts what it did while no node is set apart.
 - `Narrow` has a second argument in the simulator and two fakes, which ignore it. The simulator's `maxSessionBytes` is zero, as before, unless a new test sets it. Its survivors keep no reports, as before, and now say so.
+
+## Two kept bugs that new rules hide
+`election-ends-outage` and `planner-change-ends-outage` were no longer caught. A planner now [withholds its verdict](bug-new-planner-vouches-for-a-voter.md) and [times voters across planners](bug-short-leaders-hide-a-voter.md), so the status was honest despite them.
+Their patches now take those rules out too, and their scripts are unchanged. Each first mistake alone fails a new test: `TestAnElectionDoesNotMakeALeaderlessRangeAvailable` and `TestANewPlannerDoesNotVouchForALeaderThatHasCommittedNothing`.

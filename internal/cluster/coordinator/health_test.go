@@ -137,6 +137,28 @@ func TestARangeIsUnavailableUntilALeaderCommits(t *testing.T) {
 	}
 }
 
+func TestAnElectionDoesNotMakeALeaderlessRangeAvailable(t *testing.T) {
+	r := newRig(t)
+	r.pass(time.Second)
+	delete(r.reports, 2)
+	r.pass(suspectAfter + time.Second)
+	r.lead(1, 2, health.Unproven, health.OK)
+	r.pass(time.Second)
+	if s := r.status(); s.Unavailable != 1 {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestANewPlannerDoesNotVouchForALeaderThatHasCommittedNothing(t *testing.T) {
+	r := newRig(t)
+	r.succeed()
+	r.lead(1, 2, health.Unproven, health.OK)
+	r.pass(time.Second)
+	if s := r.status(); s.Settled() {
+		t.Errorf("got %+v", s)
+	}
+}
+
 // A replica that waits for a snapshot is in no report.
 func TestARestartedNodeLeadsNothing(t *testing.T) {
 	r := newRig(t)
