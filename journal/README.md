@@ -38,6 +38,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)
 - [A certificate cannot be revoked](bug-certificates-cannot-be-revoked.md)
+- [A half-copied `ca.crt` closed a node's links](bug-half-copied-authorities-close-links.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bug-clients-are-not-kept-apart.md)
 - [A copied directory waits for the operator if another voter's last entry has rotted](bug-copy-waits-for-a-rotten-entry.md)
 - [A copied directory can wait for a voter that runs 0.1.0](bug-copy-waits-for-an-old-voter.md)
@@ -87,7 +88,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Just after a recovery, a drain called the node empty on which it had rebuilt a range](bug-drain-ends-just-after-a-recovery.md)
 - [`verify` said that all replicas agree, without having read the last keys](bug-verify-misses-keys-that-split-off.md)
 - [A copied directory gave a range the ID of another, whose keys were then gone](bug-copy-reuses-range-ids.md)
-- [A half-copied `ca.crt` closed a node's links](bug-half-copied-authorities-close-links.md)
 - [SIGTERM dropped the replies to commands that it had applied](bug-stop-drops-replies.md)
 - [A new planner called the cluster healthy while a voter waited for a snapshot](bug-new-planner-vouches-for-a-voter.md)
 - [A leader that could not apply its entries gave out a stamp that was too old, and a write ended as unknown](bug-leader-that-cannot-apply-tells-an-old-clock.md)

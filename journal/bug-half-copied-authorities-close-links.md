@@ -21,3 +21,6 @@ So a changed file with a certificate that Go cannot parse is ignored too. The te
 
 A third tester found that no such file keeps a node from starting. But if a node had started with a cut or indented certificate in the file, every later change to it was ignored, so a removed authority's admin could still read, in two runs of two. With 0.1.0 it could not.
 That tester mended it: a file is ignored only if it has more broken certificates than the one in use. So on such a node, a copy that is cut short before the old broken entry is used, as if it were whole. The test is `TestAnAuthorityIsRemovedBesideOneThatWasAlwaysBroken`.
+
+A fourth tester, on one real node, found that this test fails with the fix undone, that the removed admin is refused wherever the broken entry stands, and that a half copy is still ignored if that entry comes first.
+**Still open:** if it comes last, a half copy is used without a warning, and a sound authority is refused until the copy ends. That is new with this fix, which is kept since the old bug let a removed admin in; no further one was tried. `TestAHalfCopyIsIgnoredBesideAnEntryThatWasAlwaysBroken` is expected to fail. And once such a node has read a file without the entry, it logs and ignores any that has it again, as it did before.

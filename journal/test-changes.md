@@ -1407,3 +1407,6 @@ An independent check read every line that was removed or changed in a test, scri
 ## Two kept bugs that new rules hide
 `election-ends-outage` and `planner-change-ends-outage` were no longer caught. A planner now [withholds its verdict](bug-new-planner-vouches-for-a-voter.md) and [times voters across planners](bug-short-leaders-hide-a-voter.md), so the status was honest despite them.
 Their patches now take those rules out too, and their scripts are unchanged. Each first mistake alone fails a new test: `TestAnElectionDoesNotMakeALeaderlessRangeAvailable` and `TestANewPlannerDoesNotVouchForALeaderThatHasCommittedNothing`.
+
+**Verdict** of an independent tester on `8a774bed`: as strict. No script, check, limit or seed has changed, and both new patches are caught as breaking `honest`. With either old patch alone its new test fails, and without them both pass.
+The two scripts no longer show those first mistakes alone; only the two unit tests do.

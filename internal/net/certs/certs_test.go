@@ -193,6 +193,30 @@ func TestAnAuthorityIsRemovedBesideOneThatWasAlwaysBroken(t *testing.T) {
 	})
 }
 
+func TestAHalfCopyIsIgnoredBesideAnEntryThatWasAlwaysBroken(t *testing.T) {
+	if knownbug.Expect(t, "half-copied-authorities-close-links", "a half-copied file was used") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		old, next := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
+		node, peer := old.keyring("n", Node), next.keyring("n", Node)
+		own, other := string(must(os.ReadFile(filepath.Join(node.dir, caFile)))), string(must(os.ReadFile(filepath.Join(peer.dir, caFile))))
+		write := func(k *Keyring, authorities string) {
+			must(0, os.WriteFile(filepath.Join(k.dir, caFile), []byte(authorities), 0o600))
+			time.Sleep(recheckAfter)
+		}
+		write(peer, own+other)
+		write(node, own+other+other[:200]+"\n")
+		node = must(Open(node.dir, nil))
+		must(0, shake(peer.Dialing(), node.Serving()))
+
+		write(node, own+other[:300])
+		if err := shake(peer.Dialing(), node.Serving()); err != nil {
+			t.Errorf("a half-copied file was used: %v", err)
+		}
+	})
+}
+
 func TestAClientTakesARenewalWithALowerRole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ca := must(NewAuthority(t.TempDir()))
