@@ -130,3 +130,29 @@ func TestAPipelineOfGoRedisIsNotTakenForAStream(t *testing.T) {
 		}
 	}
 }
+
+// A stop ends the wait for input while a command is unanswered, but the client has sent nothing.
+func TestAStopIsNotTakenForAStream(t *testing.T) {
+	begun, proceed := make(chan bool), make(chan bool)
+	d := open(t, func(d *frontend) {
+		d.budget = time.Minute
+		d.fake.before = func(wire.Request, time.Duration) error {
+			close(begun)
+			<-proceed
+			return router.ErrNotApplied
+		}
+	})
+	busy, idle := d.dial(), d.dial()
+	idle.script("PING => PONG")
+	busy.script("CLIENT SETINFO LIB-NAME go-redis => OK")
+	busy.send("SET a 1")
+	<-begun
+	time.Sleep(2 * quietTime)
+	go d.stop()
+	idle.expect("closed")
+	time.Sleep(2 * quietTime)
+	close(proceed)
+	if got, _ := busy.in.ReadString('\n'); !strings.HasPrefix(got, "-TRYAGAIN ") {
+		t.Errorf("the refusal is %q, which the library would not send again", got)
+	}
+}
