@@ -1,5 +1,29 @@
 # Each promise, before and after the fixes
 
+## The whole check, at `8a774be`
+An independent tester, who wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 1061558 and 0.1.0 as the old program. Nothing was run again.
+It took under 19 minutes on 24 cores, with the data in memory. **The machine was shared:** runs of `chaos` had the other eight cores, and the simulator ran at idle priority, as did a few short builds and tests at low priority.
+The load average was 42 to 74 when it was read. The checker's own sleeps ended at most 0.65 s late, and at most 14 ms in the scenarios that failed.
+
+**All 93 scenarios ran, and 4 failed. Of the 62 promises 52 held, 10 were broken, and none went unchecked.** It recorded 38.1 million operations. Only `disk-old-image` had a wrong answer or a lost write.
+
+| Failed scenario | What happened | Known issue |
+|---|---|---|
+| `disk-old-image` | Reads of confirmed keys were not linearizable. With all three nodes back, the cluster stayed down, and none of the 96 could be read. The status warned that confirmed writes may be lost | [A disk from a snapshot of its blocks votes](bug-copy-of-blocks-votes.md) |
+| `disk-slow-election` | With flushes of 240 and 300 ms on two nodes and the third killed, a range took no write for 5.4 and 8.8 s. With 200 ms it was 5.05 s, which passes only since the probe's own pause of 0.15 s is allowed for. Both rounds with the third's large packets lost held, with 1.2 and 1.7 s | [An election that needs slow disks](bug-late-voter-needs-over-five-seconds.md) |
+| `net-needed-is-late` | With one node dead and another 1 s late, a range took no write for 6.4 s. Up to 0.7 s it held, with 4.0 s | [An election that needs a late voter](bug-late-voter-needs-over-five-seconds.md) |
+| `moves-needs-snapshots` | A majority that needs five large snapshots was down for 10.0 s | [A majority waits for a snapshot](bug-majority-waits-for-a-snapshot.md) |
+
+The same four failed at `00fb6e0`, and no failure is new. The other eight that failed at `5e5ccad` passed; one pass closes none of their issues.
+"In part" and "held" mean what they do [below](#the-whole-check-at-a68d352), so a promise that held here can still be broken by a known issue that no scenario brings about.
+
+| Promises | At `8a774be` |
+|---|---|
+| B2, B3, B14, B15, D1, D3, D24, D26 | **broken:** `disk-old-image` |
+| B4, D10 | **broken:** `disk-slow-election`, `moves-needs-snapshots`, `net-needed-is-late` |
+| B1, B5, B6, B7, B8, B9, B11, B12, B13, D2, D5, D6, D7, D9, D11, D12, D13, D14, D15, D16, D17, D18, D19, D20, D21, D23, D25, D27, D28, D29, D30, D32, D33, D34, D35, D39, D40, D41, D47 | held |
+| B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
+
 ## Three testers, at `5e5ccad`
 This is taken from their reports. Each find has its file among [the bugs](README.md#bugs), which says what became of it.
 
