@@ -10,3 +10,6 @@ The run then also said that this node's disk was sound. It was a copy, whose fau
 **Cost.** None is known.
 
 **Test.** `TestAStopIsNotTakenForAStream`.
+
+An independent tester paused two of three nodes and stopped the third under 40 waiting go-redis calls, twice. Before the fix 77 of 80 got the bare word, and after it none. Half-closed connections got the full refusal too, while pipelines and streams kept the bare word.
+A stream whose commands first overlap after the stop is not seen, since the node reads no more: that is [what is left](bug-go-redis-reorders-a-stream.md) of the other bug.
