@@ -22,4 +22,6 @@ Two faulty leaders in a row cost at least 2 s each. A node cannot know that its 
 **Another search,** from seed 91000001 at `5e5ccad4`, found [91007109](bug-put-off-snapshot-waits-to-be-asked.md) and [91031195](bug-leader-that-cannot-apply-tells-an-old-clock.md), which are mended.
 In 91053976, with memory short, a node that had just woken from a pause refused a write as forgotten, and the write ended as unknown. That is [a write that ends as unknown](bug-refused-write-ends-unknown.md), under "A late first heartbeat", and no silence.
 
+**At `8a774bed`,** four of the 50,000 seeds from 93000001 failed, none by a wrong answer. In 93002874, 93023840 and 93024467 the range changed its leader once or more amid faults, and the next leader came too late; that is from a glance at their traces. 93042749 was not traced.
+
 **Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.

@@ -1,5 +1,22 @@
 # Each promise, before and after the fixes
 
+## The long runs, at `8a774be`
+The authors ran these beside the whole check below, so the machine was busy. Only [one mend](bug-stop-is-taken-for-a-stream.md) has changed the program since.
+
+| Run | How it ended |
+|---|---|
+| `chaos --seed 1061557 --for 15m`, on four cores | **Failed** after 436 s: a node that stopped gave go-redis refusals that it does not retry, which is that mend's bug. No answer of 938,494 was wrong |
+| `chaos --seed 1061558 --for 15m`, on four cores | Passed: 120 faults and 2.0 million requests. The longest silence was 2.9 s |
+| `chaos --seed 1061559 --upgrade-from 0.1.0 --for 2m`, there and back | Passed |
+| `tools/blockfault power` on ext4, xfs and btrfs | Passed, with 29, 31 and 43 power cuts. The first starts of the last two lacked `mkfs` |
+| `TestDisasters -from 92000001 -seeds 10000` | Passed |
+| `TestSeeds`, 50,000 from 93000001 | **Four failed,** by [silence](bug-rare-silences.md). None gave a wrong answer |
+| `TestAbsurdRequests -absurd 1m` | Passed |
+| `go test ./...` on two cores, which it shared | Passed in 820 s, of which `e2e` took 391 |
+
+Parts of `.ci/run` ran before that, at a load of 70 to 270. At `4424f29`, `TestBackupUnderLoadAndFaults` had its first writes refused as overload; it then passed six runs of six beside as many at `5e5ccad`.
+Eight cases of `TestABadPageOfAnEarlierJournalCostsOneNodeNoKey` ran out of tries to prepare a node; at a load of 55 it needed about two tries for each, as it does at `5e5ccad`. Neither test was changed. At `bd23f3e`, two kept bugs [were not caught](test-changes.md#two-kept-bugs-that-new-rules-hide).
+
 ## The whole check, at `8a774be`
 An independent tester, who wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 1061558 and 0.1.0 as the old program. Nothing was run again.
 It took under 19 minutes on 24 cores, with the data in memory. **The machine was shared:** runs of `chaos` had the other eight cores, and the simulator ran at idle priority, as did a few short builds and tests at low priority.
