@@ -84,6 +84,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [Reads that had been given up held up others for minutes](bug-given-up-reads-hold-up-others.md)
 - [A node that stops gave go-redis refusals that it does not retry](bug-stop-is-taken-for-a-stream.md)
 - [With two stalled disks, writes ended as unknown long after the majority was lost](bug-stalled-majority-holds-a-write.md)
 - [Just after a recovery, a drain called the node empty on which it had rebuilt a range](bug-drain-ends-just-after-a-recovery.md)
