@@ -29,9 +29,10 @@ const (
 const (
 	V0_1 Version = 1 * minor
 	V0_2 Version = 2 * minor
+	V0_3 Version = 3 * minor
 
 	// Binary is the version of this program.
-	Binary = V0_2
+	Binary = V0_3
 )
 
 func (v Version) String() string {
