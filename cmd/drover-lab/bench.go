@@ -64,7 +64,7 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	}
 	if spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 {
 		// This shows whether such requests slow the others, and gains no speed. It is off because they are not part of
-		// the main job. Turn it on after a change to how large values or scans are served. See journal/main-job.md.
+		// the main job. Turn it on after a change to how large values or scans are served. See journal/decisions/main-job.md.
 		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
 	}
 	if s := &spec.Starving; s.Length > 0 {
@@ -163,7 +163,7 @@ func specFlags(flags *pflag.FlagSet, spec *bench.Spec) {
 	flags.StringVar(&spec.Dir, "dir", "", "an empty `directory` for logs, figures and the nodes' data (default: a temporary one)")
 	flags.StringVar(&spec.Binary, "binary", "", "the `program` that the nodes run (default: this one)")
 	// This measures what TLS costs, and gains no speed. It is off because the main job's figures are without TLS.
-	// Turn it on after a change to the transport. See journal/security.md.
+	// Turn it on after a change to the transport. See journal/decisions/security.md.
 	flags.BoolVar(&spec.TLS, "tls", false, "secure every connection, with certificates that are made in --dir")
 	flags.BoolVar(&spec.Profile, "profile", false, "save CPU profiles of the nodes and of the load into --dir")
 }

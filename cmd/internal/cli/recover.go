@@ -48,7 +48,7 @@ Without --yes it only prints its plan. If it is interrupted, run it again.`,
 	}
 	cmd.Flags().StringSliceVar(&lost, "lost", nil, "the `nodes` whose stores are gone for good, by ID or address")
 	// This lets a span that has no copy serve again; there is no gain to measure. It is off because "not found" for
-	// keys that were written is a wrong answer. Turn it on once no disk or backup can bring them back. See journal/recover.md.
+	// keys that were written is a wrong answer. Turn it on once no disk or backup can bring them back. See journal/decisions/recover.md.
 	cmd.Flags().BoolVar(&req.AllowEmpty, "allow-empty", false, "recreate keys of which no copy can be read, as empty")
 	cmd.Flags().BoolVar(&req.Yes, "yes", false, "carry out the plan")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print only the plan, or with --yes only the outcome, as JSON")

@@ -33,7 +33,7 @@ the scan goes on, and names on standard error each span that it left out.`,
 	}
 	cmd.Flags().Uint32Var(&limit, "limit", 0, "print at most `N` pairs")
 	// This gets what can be read out of a cluster that has lost ranges: in 6 s with 58 of 197 lost, and in 25 s with 1,516
-	// of 5,000. It is off because its output has holes. Turn it on to save data before a recovery. See journal/recover.md.
+	// of 5,000. It is off because its output has holes. Turn it on to save data before a recovery. See journal/decisions/recover.md.
 	cmd.Flags().BoolVar(&skip, "skip-unavailable", false, "leave out the ranges that do not answer")
 	t := TargetFlags(cmd)
 	return dataCommandOn(t, cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {

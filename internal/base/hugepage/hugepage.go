@@ -6,7 +6,7 @@
 // must run on a goroutine that holds no lock and that no request waits for.
 //
 // All of this is only advice. Where the system does not take it, small pages come at their first touch.
-// See journal/huge-pages.md.
+// See journal/decisions/huge-pages.md.
 package hugepage
 
 // Bytes is the size of a huge page.

@@ -73,7 +73,7 @@ func whyBlocked(u api.Upgrade) string {
 //
 // So every member runs a new binary, and always will, before any writes a new format. A node that
 // goes back after step 1 fails step 2. A removed node that returns is marked or turned away by its
-// handshakes. See journal/upgrades.md.
+// handshakes. See journal/decisions/upgrades.md.
 func (o *Operator) FinishUpgrade(ctx context.Context) (version.Version, error) {
 	u, err := o.Upgrade(ctx)
 	if err != nil {

@@ -2,7 +2,7 @@ package control
 
 // The planner's node could not send every change of the range map and of the member list to a
 // thousand nodes, let alone whole copies. So most nodes of a large cluster read them from another
-// node, their relay, which membership.List.Relay names. See journal/relays.md.
+// node, their relay, which membership.List.Relay names. See journal/decisions/relays.md.
 
 import (
 	"context"

@@ -54,16 +54,16 @@ var settings = []setting{
 	}},
 	// A fixed pace can move data faster or more gently. On flood, 90MiB moved 88 MB/s against 56 to 79, but raised write p99
 	// 1.9 times against 1.1 to 1.65. It is off because no one rate suits both large and small ranges. Set it
-	// on machines or links of another class than those that were measured. See journal/pacing.md.
+	// on machines or links of another class than those that were measured. See journal/decisions/pacing.md.
 	{"move-rate", "auto", "the bytes a second that a node moves, whatever its latency; auto follows latency", func(s *Settings, v string) (err error) {
 		s.MoveBytesPerS, err = parseBytesOrAuto(strings.TrimSuffix(v, "/s"), 1<<10)
 		return err
 	}},
 	// Keeping a range whole lets a benchmark or a test hold on to one hot range; no gain was measured. It is off because
-	// splits are what spread a range's load and bound its snapshots. Use it for such trials. See journal/load-splits.md for splits.
+	// splits are what spread a range's load and bound its snapshots. Use it for such trials. See journal/decisions/load-splits.md for splits.
 	{"keep-whole", "none", "IDs of ranges that never split by themselves, with commas between", parseKeepWhole},
 	// A longer log lets a node that was away catch up without snapshots; that gain was not measured. It is off because the
-	// log takes that much disk. Set it if more is written during a restart than auto keeps. See journal/raft-log.md.
+	// log takes that much disk. Set it if more is written during a restart than auto keeps. See journal/decisions/raft-log.md.
 	{"log-retention", "auto", "how much Raft log a node keeps for followers that are away", func(s *Settings, v string) (err error) {
 		s.LogRetention, err = parseBytesOrAuto(v, 1<<20)
 		return err

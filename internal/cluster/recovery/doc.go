@@ -24,5 +24,5 @@
 //   - No step deletes a copy or a log. After an interruption, Run takes the same steps under the next number.
 //
 // Like package reporter, it starts no goroutine and reaches the world only through its Env and Host,
-// so that the simulator runs it too. See journal/recover.md.
+// so that the simulator runs it too. See journal/decisions/recover.md.
 package recovery

@@ -8,7 +8,7 @@ import (
 // A get that misses the row cache costs one read of the disk only while the block cache holds
 // the keys that the node leads. A byte of keys saves far more reads than a byte of values, so
 // a store with many keys lends memory from the row cache to the block cache. It does so a stripe
-// at a time, as a stripe loses its rows when it is resized. See journal/deep.md.
+// at a time, as a stripe loses its rows when it is resized. See journal/decisions/deep.md.
 
 // loans records which stripes are lending. Only the reclaimer's goroutine uses it.
 //

@@ -18,7 +18,7 @@ import (
 //
 // Pebble does not check every read that it makes, so one that fails in the end
 // stops the DB, which then writes nothing more to the manifest. A file that cannot
-// be opened is only an error for the caller. See journal/failed-io.md.
+// be opened is only an error for the caller. See journal/decisions/failed-io.md.
 
 // readPauses come before the second and later attempts at a read. Their sum is the longest
 // outage that costs nothing. Their number keeps a disk that fails reads at random, even one

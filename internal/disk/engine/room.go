@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// This file keeps the engine from filling its disk. See journal/full-disk.md.
+// This file keeps the engine from filling its disk. See journal/decisions/full-disk.md.
 
 // UnwrittenBytes returns about how much of the disk the accepted batches have yet
 // to take. With large memtables that can be more than a small disk's whole reserve.

@@ -19,7 +19,7 @@ const (
 
 // A window holds consecutive pairs of a view. Their keys are gathered first, and the separated
 // values afterwards, from several files at once. In the order of the keys each read of the disk
-// would wait for the one before. See journal/deep.md.
+// would wait for the one before. See journal/decisions/deep.md.
 type window struct {
 	bytes  []byte
 	pairs  []windowPair

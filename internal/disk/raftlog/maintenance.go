@@ -54,7 +54,7 @@ func (l *Log) Maintenance() *Maintenance {
 	m := &Maintenance{fs: l.fs, markFile: l.markFile}
 	// Segments are freed in bursts, as the engine flushes, and all will be needed again
 	// before the next flush. Deleting one costs filling its replacement with zeros, and the
-	// disk stalls while it discards the blocks (journal/disk-tail.md). So they are kept as spares, as
+	// disk stalls while it discards the blocks (journal/decisions/disk-tail.md). So they are kept as spares, as
 	// far as that leaves the log within its limit.
 	size := l.spareBytes()
 	room := max(l.opts.RetentionBytes/2, min(l.opts.LimitBytes/4, l.opts.LimitBytes-l.liveBytes())) + 2*size

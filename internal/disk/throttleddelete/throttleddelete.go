@@ -2,7 +2,7 @@
 //
 // Where freed blocks are discarded at once, as on many cloud disks, deleting 32 MB
 // holds up every other write for about 10 ms. The same bytes freed a megabyte at a
-// time go unnoticed. See journal/disk-tail.md.
+// time go unnoticed. See journal/decisions/disk-tail.md.
 package throttleddelete
 
 import (

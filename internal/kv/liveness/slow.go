@@ -14,7 +14,7 @@ import (
 // If the peer is too far behind for that, the node also shuns it: the peer's heartbeats then renew
 // neither the support nor the echo. The support runs out just as if they were lost, so shunning
 // cannot make a lease unsafe. A replica that finds no leader has the shunning suspended, which is
-// a pardon. See journal/slow-nodes.md.
+// a pardon. See journal/decisions/slow-nodes.md.
 //
 // Shunning costs the peer nothing until its support has run out. So it begins on suspicion, and the
 // support runs out while the node makes sure. The peer is told only then, since it reacts at once.

@@ -11,7 +11,7 @@ import (
 
 // A node that abstains because its followers ignored it must not find out by leading whether they still would.
 // So when its time is up it sends its peers a trial, which meets the same fate as an append, and it goes on
-// abstaining until half of the live ones have answered. See journal/bug-mute-node-is-made-leader-again.md.
+// abstaining until half of the live ones have answered. See journal/bugs/mute-node-is-made-leader-again.md.
 
 const (
 	// trialWithin is how soon an answer must come, as a follower's must.

@@ -19,7 +19,7 @@ import (
 
 // Raft takes two entries with one index and term for the same. But a voter that has forgotten its vote can give one term two
 // leaders. So a replica that shares its range with a suspect compares contents before it takes any of its own entries for
-// its leader's. See journal/bug-fork-goes-unnoticed.md. So does one that shares it with a node of which that cannot be told.
+// its leader's. See journal/bugs/fork-goes-unnoticed.md. So does one that shares it with a node of which that cannot be told.
 // Any other follows at once, and compares meanwhile, since every sighting of an old copy may have been lost.
 
 // comparedEntries is how many are summed. One would not do, since every term begins with an empty entry.

@@ -18,7 +18,7 @@ import (
 // A range's history forks when a voter that has forgotten a write helps to elect a leader that lacks it. Both branches
 // may then hold confirmed writes, so Raft must not overwrite one with the other. A replica knows of a fork if its leader
 // contradicts a committed entry. It cannot know which of its later entries have committed, so it guards all of
-// them once the node has found that another voter ran from an old copy. See journal/bug-forked-log-is-overwritten.md.
+// them once the node has found that another voter ran from an old copy. See journal/bugs/forked-log-is-overwritten.md.
 
 // ErrForked is wrapped, with ErrUnreadable, by the panic of a replica that is about to lose entries which
 // may have been confirmed. Its store must be kept as it is, and never run again.

@@ -11,7 +11,7 @@ import (
 // that know it to have committed. If the leader is lost before it has said so, the others would go on waiting
 // for a majority of the old voters. So a follower works it out for itself: the leader syncs that entry before
 // it sends it, and says so. If the two are a quorum, the entry has committed once the follower acknowledges it.
-// See journal/bug-followers-miss-the-end-of-a-move.md.
+// See journal/bugs/followers-miss-the-end-of-a-move.md.
 
 // maxUnsent bounds the appends that wait for the leader's sync. Raft sends again what is dropped.
 const maxUnsent = 256

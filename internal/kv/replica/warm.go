@@ -11,7 +11,7 @@ import (
 // is in no hurry therefore asks its successor to cache the range, and goes on serving until
 // that is done. Storage caches one range after another, on a small share of the node's time.
 // So a node gets leaders at the pace at which it gets ready for them, whatever the reason
-// that it had too few. See journal/restarts.md.
+// that it had too few. See journal/decisions/restarts.md.
 
 // warmth is how far a replica has got with caching its range. Any goroutine may use it.
 type warmth struct {

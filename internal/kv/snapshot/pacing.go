@@ -71,7 +71,7 @@ func (m *Manager) paceOther(ctx context.Context, b *flow.Budget) error {
 // yieldAfterChunk lets other threads use this core. Reading or storing a snapshot can keep a core
 // for milliseconds, and the kernel makes a thread that wakes there wait until the time slice ends.
 // That thread usually carries requests. Only moves for balance yield: repairs matter more than
-// latency. See journal/cost-of-moves.md.
+// latency. See journal/measurements/cost-of-moves.md.
 func yieldAfterChunk(priority ranges.Priority) {
 	if priority == ranges.Balance {
 		yieldCore()

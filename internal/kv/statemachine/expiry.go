@@ -16,7 +16,7 @@ import (
 //
 // The engine holds the deadline in a header before the value: the range's Marker, and eight bytes.
 // Any other value is stored as it is. So a key without a time to live costs nothing, and a plain put
-// removes a deadline without reading the old value. See journal/expiry.md.
+// removes a deadline without reading the old value. See journal/decisions/expiry.md.
 
 // A Marker begins every header in a range. It is zero until the range's first write with a time to
 // live, for which the leader draws it at random. So no value that is stored by then begins with it,

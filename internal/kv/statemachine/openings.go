@@ -18,7 +18,7 @@ const (
 )
 
 // An Opening is how a term begins in a log. It outlasts the entries, so that two replicas can still
-// find that the term has had two leaders. See journal/bug-fork-beyond-comparison.md.
+// find that the term has had two leaders. See journal/bugs/fork-beyond-comparison.md.
 type Opening struct {
 	Term  ranges.Term
 	First ranges.Index

@@ -49,7 +49,7 @@ func (s *Store) tellLogEnd(to ranges.NodeID, ask *wire.Message) {
 }
 
 // askLostEntry asks for the last entry that w cannot read. Otherwise it waits for a snapshot from after that, which
-// takes a leader. But a replica in doubt elects none whose log is shorter than w's. See journal/bug-copies-wait-for-an-entry-that-they-have.md.
+// takes a leader. But a replica in doubt elects none whose log is shorter than w's. See journal/bugs/copies-wait-for-an-entry-that-they-have.md.
 func (s *Store) askLostEntry(w *waitingReplica) {
 	if w == nil || !s.mayMend(w) {
 		return

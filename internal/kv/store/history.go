@@ -20,7 +20,7 @@ import (
 //
 // Histories are numbered from 1, and each has consecutive entries of the range that its State.Commit names. The log with
 // the number 0 has no entries. Its State.Term is the last recovery for which all is copied, so a restart copies no more.
-// See journal/bug-full-log-loses-a-write-during-recovery.md.
+// See journal/bugs/full-log-loses-a-write-during-recovery.md.
 type histories struct {
 	recovery ranges.Recovery // The last that has begun.
 

@@ -17,7 +17,7 @@ import (
 //
 // On the disk it looks like any data that a crash kept from being deleted. So each start finds it again,
 // and version 0.1.0 deletes it. A recovery reads it like any other copy, and tail.go heals from it.
-// See journal/bug-missed-split-deletes-the-other-part.md.
+// See journal/bugs/missed-split-deletes-the-other-part.md.
 type leftover struct {
 	state *statemachine.State
 	rest  ranges.Span // Its keys before these are safe.

@@ -19,7 +19,7 @@ const (
 )
 
 // A shard is the replicas of some ranges. In a turn they advance one after another, while other
-// shards may run on other cores. See journal/cores.md.
+// shards may run on other cores. See journal/decisions/cores.md.
 //
 // Invariant: while shards run in parallel, a shard changes only itself, its own replicas and what
 // replica.Shared allows, and nothing changes the rest of the store. All other changes go through

@@ -24,7 +24,7 @@ const askEvery = 500 * time.Millisecond
 // its ID, term, vote and entries, so it has forgotten no vote or acknowledgement. It asks the other
 // replicas for a snapshot, which any of them may send, and from there it goes on as
 // after a crash. Only Open creates one, so none has a lease support to carry over.
-// See journal/waiting-replicas.md.
+// See journal/decisions/waiting-replicas.md.
 //
 // Invariant: a range has a waitingReplica exactly when its log belongs to a replica that
 // is neither removed, set aside nor in Store.replicas. Store.CheckInvariants checks it.

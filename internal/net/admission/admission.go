@@ -21,7 +21,7 @@
 //
 // The package does no I/O, reads no clock and takes no lock. Callers pass in the time,
 // serialize their calls, and give back each Ticket once. Package transport does so in credit.go.
-// See journal/admission.md.
+// See journal/decisions/admission.md.
 package admission
 
 import "time"

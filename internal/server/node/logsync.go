@@ -18,7 +18,7 @@ func (h *storeHost) openRing() {
 }
 
 // WriteLog starts a sync of the log, whose end starts the loop's next round. The usual batch
-// goes through io_uring, and any other to a goroutine. See journal/log-sync.md.
+// goes through io_uring, and any other to a goroutine. See journal/decisions/log-sync.md.
 func (e env) WriteLog(job store.Job, batch *raftlog.Batch, done func()) {
 	began := sinceStart()
 	ended := func(err error) {

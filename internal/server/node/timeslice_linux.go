@@ -16,7 +16,7 @@ const timeSlice = 100 * time.Microsecond
 // snapshot. With the usual slices it then waits for up to 3 ms, even while other cores are idle.
 //
 // The request needs no privilege, and gives the process no larger share of the CPU. Linux ignores it
-// before 6.12, and a failure costs only that wait. See journal/cpu-budget.md.
+// before 6.12, and a failure costs only that wait. See journal/measurements/cpu-budget.md.
 func shortenTimeSlices() {
 	for range 2 { // The second pass finds a thread that began during the first.
 		threads, _ := os.ReadDir("/proc/self/task")

@@ -28,7 +28,7 @@ const (
 var errTwin = fmt.Errorf("%w: its store is already running", identity.ErrOutdated)
 
 // verifyDisk asks the other nodes what they have seen of this store. It fails if any has seen
-// more than history records, because the disk is then an old copy. See journal/old-disks.md.
+// more than history records, because the disk is then an old copy. See journal/decisions/old-disks.md.
 // It returns the other stores that have run from old copies while this one was away.
 func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) (found suspicion, err error) {
 	id := inc.dir.Identity()

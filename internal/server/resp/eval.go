@@ -7,7 +7,7 @@ import (
 )
 
 // Drover runs no Lua. But if the script of django-redis's incr gets an error, that library goes on with GET and SET,
-// which lose concurrent increments. So its two forms are known by their text. See journal/bug-redis-libraries-miscount.md.
+// which lose concurrent increments. So its two forms are known by their text. See journal/bugs/redis-libraries-miscount.md.
 
 // incrementScripts gives the flags of the Increment that each stands for. They are without white space.
 var incrementScripts = map[string]wire.Flags{

@@ -8,10 +8,10 @@ import (
 )
 
 // go-redis acts on the first reply of a pipeline alone. If that is an ordinary TRYAGAIN it sends all of the pipeline again,
-// so the node must first know that no write follows. See journal/bug-go-redis-repeats-a-pipeline.md.
+// so the node must first know that no write follows. See journal/bugs/go-redis-repeats-a-pipeline.md.
 //
 // With FullDuplex it streams commands, and sends each refused one again on another connection, where
-// those that it has yet to send can pass it. See journal/bug-go-redis-reorders-a-stream.md.
+// those that it has yet to send can pass it. See journal/bugs/go-redis-reorders-a-stream.md.
 
 // mayBeCut reports whether the latest read may have ended within a pipeline of go-redis, as at the end of a buffer or a TLS record.
 func (c *conn) mayBeCut() bool { return c.goRedis && c.backlog }

@@ -8,7 +8,7 @@ import (
 )
 
 // phpredis 5 reads only the first byte of an error of SCAN, and from then on takes each reply for that of the next
-// command. Only a new connection puts it right. See journal/bug-phpredis-scan-shifts-replies.md.
+// command. Only a new connection puts it right. See journal/bugs/phpredis-scan-shifts-replies.md.
 
 const errShifted = tryAgain + " this connection ends, since its client may have misread the error of a scan"
 

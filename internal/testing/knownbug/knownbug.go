@@ -24,7 +24,7 @@ var crash = regexp.MustCompile(`WARNING: DATA RACE|race detected during|\bpanic:
 // nodeEnded matches what localcluster says of a node that ended by itself, with or without a panic.
 var nodeEnded = regexp.MustCompile(`\bnode\d+(: exit status |: signal: | exited: )`)
 
-// Expect says that the test fails because of the bug that journal/bug-NAME.md describes, with
+// Expect says that the test fails because of the bug that journal/bugs/NAME.md describes, with
 // output that matches the regular expression symptom. The test must begin with
 //
 //	if knownbug.Expect(t, "NAME", "SYMPTOM") {

@@ -65,7 +65,7 @@ func (c *cluster) votersSince(r *rangeLedger, since ranges.Generation) (voters [
 }
 
 // lacksSoundEntry reports whether an entry of r has rotted, and no replica that runs has a sound copy of it, or has applied it.
-// A replica in doubt may have helped to commit it. See journal/bug-copy-waits-for-a-rotten-entry.md.
+// A replica in doubt may have helped to commit it. See journal/bugs/copy-waits-for-a-rotten-entry.md.
 func (c *cluster) lacksSoundEntry(r *rangeLedger) bool {
 	return slices.ContainsFunc(c.nodes, func(n *node) bool {
 		if n.process == nil {

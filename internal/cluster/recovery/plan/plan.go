@@ -5,7 +5,7 @@
 //   - Choose picks the copy from which each dead key is rebuilt.
 //   - Replay picks the log entries that bring a copy up to date.
 //
-// The order of their inputs never affects a result. See journal/recover.md for why they choose so.
+// The order of their inputs never affects a result. See journal/decisions/recover.md for why they choose so.
 package plan
 
 import (

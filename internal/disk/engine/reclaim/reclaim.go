@@ -5,7 +5,7 @@
 // onto its key; only then is it known to be dead, and its file can be rewritten.
 // Pebble compacts to keep its levels in proportion, not to free space, and never
 // while idle. So this package asks for the first step, and sets the target of the
-// second. See journal/disk-use.md.
+// second. See journal/decisions/disk-use.md.
 package reclaim
 
 import (

@@ -4,7 +4,7 @@
 // Rows are appended to a ring, which overwrites the oldest. A row that is read when
 // it is about to go is appended again, and a row that is rewritten stays in its place
 // if it fits. The library that we tried lacks the latter, so a few hot keys would
-// in time flush out all the others. See journal/cpu.md.
+// in time flush out all the others. See journal/measurements/cpu.md.
 package rowcache
 
 import (

@@ -4,7 +4,7 @@
 // groups cannot afford. A Group is therefore never ticked. It has a method for each thing that
 // a tick would have caused, such as Campaign and StepDown. Some of those methods rely on
 // behaviour that the library does not document. This package's tests pin each such behaviour,
-// so that an upgrade which changes one fails here. journal/raft-library.md has the reasons.
+// so that an upgrade which changes one fails here. journal/decisions/raft-library.md has the reasons.
 //
 // A Group promises what Raft does, provided that its caller
 //   - appends the entries and the hard state of each Ready to the log, and then calls MarkStored;

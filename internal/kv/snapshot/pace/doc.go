@@ -9,5 +9,5 @@
 //
 // A Controller is pure. Its caller passes a Window to Step once in each Period, and the pace is a
 // function of the last few windows. It learns no baseline, so nothing in a node's past can
-// hold the pace down or let it run away. See journal/pacing.md.
+// hold the pace down or let it run away. See journal/decisions/pacing.md.
 package pace

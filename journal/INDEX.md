@@ -1,0 +1,468 @@
+# Index of the journal
+
+Written by `go run ./tools/journal`.
+
+## Decisions
+- [Admission control: credits](decisions/admission.md)
+- [Backup and restore](decisions/backup.md)
+- [Faults on real processes](decisions/chaos.md)
+- [One rule for when a client sends](decisions/client-sending.md)
+- [The client and the transport](decisions/client.md)
+- [Conditional writes are decided by the leader](decisions/conditional-writes.md)
+- [The control plane](decisions/control-plane.md)
+- [One loop, several cores](decisions/cores.md)
+- [Damage to the data](decisions/damage.md)
+- [Noticing a dead snapshot stream](decisions/dead-streams.md)
+- [Data far larger than memory](decisions/deep.md)
+- [Deleting a file stalls the log](decisions/disk-tail.md)
+- [Getting dead data off the disk](decisions/disk-use.md)
+- [Even includes requests](decisions/even-requests.md)
+- [A write applies exactly once](decisions/exactly-once.md)
+- [Keys expire by their range's own clock](decisions/expiry.md)
+- [When a read or a write fails](decisions/failed-io.md)
+- [The rough first half minute of load](decisions/first-touches.md)
+- [A full disk](decisions/full-disk.md)
+- [Where the tail of a write comes from, and a gap between syncs](decisions/group-commit.md)
+- [Health is what peers see](decisions/health.md)
+- [How much garbage a node keeps](decisions/heap.md)
+- [Huge pages for Go's heap](decisions/huge-pages.md)
+- [What an operator sees in an incident, and when a node is forgotten](decisions/incidents.md)
+- ["Even" rides out a node's lapse](decisions/lapses.md)
+- [Pacing snapshots by a learned baseline](decisions/learned-pace.md)
+- [Liveness and leases without per-range traffic](decisions/liveness.md)
+- [Splitting for load only where that divides it](decisions/load-splits.md)
+- [Damage to the Raft log, and moving a large one](decisions/log-damage.md)
+- [How the Raft log reaches the disk](decisions/log-sync.md)
+- [Deciding long histories](decisions/long-histories.md)
+- [The main job, and how it is measured](decisions/main-job.md)
+- [Thousands of clients on starved nodes](decisions/many-clients.md)
+- [A client with many busy connections](decisions/many-connections.md)
+- [Figures that can be trusted](decisions/measuring.md)
+- [Sending in rounds when CPU is short](decisions/metronome.md)
+- [Moving data: tables, batches, or files](decisions/moving-data.md)
+- [Bounds for the whole node](decisions/node-bounds.md)
+- [Old disks](decisions/old-disks.md)
+- [Overload](decisions/overload.md)
+- [The pace of moves](decisions/pacing.md)
+- [Links that pause](decisions/paused-links.md)
+- [Pipelining one key](decisions/pipelining.md)
+- [Placement: any three nodes, or few peers](decisions/placement.md)
+- [The planner](decisions/planner.md)
+- [Using etcd's Raft for 70,000 groups](decisions/raft-library.md)
+- [The Raft log](decisions/raft-log.md)
+- [What reads and applied writes cost in storage](decisions/read-and-apply-cost.md)
+- [Reads: lease or quorum](decisions/reads.md)
+- [Records, and other costs of the memtable](decisions/records.md)
+- [Recovering from a lost majority](decisions/recover.md)
+- [Today's Redis clients, and a cursor for SCAN](decisions/redis-clients.md)
+- [The Redis door: its cost, large requests, and bulk loads](decisions/redis-door.md)
+- [Relays, and what else a thousand nodes need](decisions/relays.md)
+- [Which range moves first](decisions/relief-first.md)
+- [Repair that finishes, and moves that give way](decisions/repair.md)
+- [Restarts that are not felt](decisions/restarts.md)
+- [A node that works in rounds](decisions/rounds.md)
+- [Security](decisions/security.md)
+- [Sending: at once, or spaced by the round trip](decisions/sending.md)
+- [A split copies no sessions](decisions/sessions-and-splits.md)
+- [Shunning on suspicion](decisions/shunning-on-suspicion.md)
+- [Simulating the control plane, and a script for every kept bug](decisions/simulating-the-control-plane.md)
+- [The simulator](decisions/simulator.md)
+- [A slow node stops mattering](decisions/slow-nodes.md)
+- [Who sends a move's snapshot](decisions/snapshot-senders.md)
+- [Spaces, and writing behind](decisions/spaces.md)
+- [A write carries a time on its range's clock](decisions/stamps.md)
+- [What a write costs the event loop](decisions/thin-path.md)
+- [Rolling upgrades](decisions/upgrades.md)
+- [Values: beside their keys, or separated](decisions/values.md)
+- [A replica that has lost its data waits](decisions/waiting-replicas.md)
+
+## Measurements
+- [The other runs, once nodes work in rounds](measurements/after-rounds.md)
+- [The baseline](measurements/baseline.md)
+- [18 TB on 80 nodes, and 1,000 nodes](measurements/beyond.md)
+- [What moves add to write latency](measurements/cost-of-moves.md)
+- [What the fixes cost](measurements/cost-of-the-fixes.md)
+- [Winning back the CPU](measurements/cpu-budget.md)
+- [Where the CPU went](measurements/cpu.md)
+- [Comparing with etcd](measurements/etcd.md)
+- [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
+- [`full` at full size](measurements/full-size.md)
+- [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
+- [An independent check](measurements/independent-check.md)
+- [Faults on real machines](measurements/real-machines.md)
+- [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)
+- [`full` at five sixteenths of its size](measurements/rehearsal.md)
+- [Many small changes against the tail, tried all at once](measurements/tail-trials.md)
+- [Changes to fault tests, checked](measurements/test-changes.md)
+- [Where the slowest writes were](measurements/wake-ups.md)
+
+## Open bugs
+- [A bad block still costs its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
+- [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
+- [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
+- [A disk restored from a copy of its blocks votes, if no witness can be reached](bugs/copy-of-blocks-votes.md)
+- [A copied directory waits for the operator if another voter's last entry has rotted](bugs/copy-waits-for-a-rotten-entry.md)
+- [A copied directory can wait for a voter that runs 0.1.0](bugs/copy-waits-for-an-old-voter.md)
+- [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
+- [`DBSIZE` counts expired keys until their range is swept (open)](bugs/dbsize-counts-expired-keys.md)
+- [`DBSIZE` is refused if under 10,000 keys hold too much to read (open in part)](bugs/dbsize-refuses-a-slow-count.md)
+- [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
+- [A flood on many connections holds up another client's new sessions (open)](bugs/flood-takes-the-turns.md)
+- [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
+- [A fork goes unnoticed if what would show it is gone](bugs/fork-beyond-comparison.md)
+- [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
+- [An overload that overflows the queues between nodes deposes leaders](bugs/full-queues-depose-leaders.md)
+- [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
+- [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
+- [go-redis with `FullDuplex` sends a refused command again behind later ones of its key (open in part)](bugs/go-redis-reorders-a-stream.md)
+- [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
+- [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
+- [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
+- [A repeated `init` can found a second cluster](bugs/init-founds-a-second-cluster.md)
+- [A key does not age while its range's nodes are down](bugs/keys-do-not-age-while-down.md)
+- [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
+- [A Redis command that is long on its way passes a failed write of its key (open)](bugs/late-command-passes-a-refusal.md)
+- [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
+- [A Redis library's own resend can apply a write twice (open)](bugs/library-resends-a-write.md)
+- [Two stores that were named as lost go on serving](bugs/lost-stores-go-on-serving.md)
+- [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
+- [A move never ends if its target is slower than the range's writes](bugs/move-never-catches-up.md)
+- [Once, a restarted node's reports never reached a planner again](bugs/node-never-heard-again.md)
+- [After a refused `TxPipeline`, older go-redis returns the values of other keys (open)](bugs/old-go-redis-shifts-replies.md)
+- [A split that 0.1.0 leads forgets what was written to an empty range (open)](bugs/old-leaders-split-forgets-size.md)
+- [A flood of new sessions at a node of 0.1.0 takes a small follower past its memory (open)](bugs/old-node-paces-no-sessions.md)
+- [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
+- [The simulator has found silences that were never traced](bugs/rare-silences.md)
+- [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bugs/recover-cannot-find-an-unknown-survivor.md)
+- [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
+- [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
+- [An old client's first write in doubt waits at a follower that has restarted](bugs/retry-waits-at-a-restarted-follower.md)
+- [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
+- [A very busy range that falls silent holds up its neighbours for a second (open)](bugs/silent-range-takes-the-credit.md)
+- [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
+- [A slow node keeps its leaders while its peers are busy](bugs/slow-node-among-busy-ones.md)
+- [A sound store can be set aside behind a leader that runs 0.1.0](bugs/sound-store-behind-an-old-leader.md)
+- [`split` can stay with a node that is cut off, and fail after a minute](bugs/split-stays-with-a-cut-off-node.md)
+- [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
+- [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
+- [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
+- [A leader whose clock stands still gives stale reads](bugs/stopped-clock-breaks-a-lease.md)
+- [Two histories failed the check of linearizability, and were lost](bugs/two-histories-were-not-cleared.md)
+- [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
+- [A Redis write passes a refusal that its node is held up in sending (open)](bugs/write-passes-a-held-up-refusal.md)
+- [After a second, a Redis write passes a later refusal of its key whose reply has not left (open)](bugs/write-passes-a-later-refusal.md)
+
+## Closed bugs
+- [A client that used each session once could take a node past its memory](bugs/abandoned-sessions-exhaust-memory.md)
+- [An absurd age is read as a stamp](bugs/absurd-age-is-read-as-a-stamp.md)
+- [A slow leader made way each second, just before it would have turned to its full follower](bugs/accused-leader-spares-a-needed-follower.md)
+- [A backup does not give up on storage that hangs](bugs/backup-waits-for-hung-storage.md)
+- [One bad block of records costs every replica that has records in it](bugs/bad-block-of-records.md)
+- [A bad sector among the records of the Raft log costs the store at a start](bugs/bad-log-record-costs-the-store.md)
+- [Bad sectors in the Raft log keep a node restarting for ever](bugs/bad-log-sector-restarts-for-ever.md)
+- [A bad line in `passwords` kept a node from starting again](bugs/bad-password-line-stops-a-start.md)
+- [One bad sector in a small file makes a node exit at every start](bugs/bad-sector-in-a-small-file.md)
+- [A node whose port was blocked passed `/readyz`](bugs/blocked-port-is-ready.md)
+- [A fork went unnoticed if the boots that show it were told, or saved, too late](bugs/boots-are-told-too-late.md)
+- [With one node down, a brief stall of a follower's disk deposed every leader](bugs/brief-stall-deposes-a-needed-leader.md)
+- [Brief stalls restarted a voter's snapshot again and again](bugs/brief-stalls-restart-a-snapshot.md)
+- [One broken link to the planner had a sound node declared dead](bugs/broken-link-kills-a-sound-node.md)
+- [A web page could write through the plain Redis port, with a TLS hello](bugs/browser-writes-by-a-tls-hello.md)
+- [A busy Redis client starved the others](bugs/busy-pipelines-starve-others.md)
+- [One busy range made thousands of quiet ones need snapshots](bugs/busy-range-costs-quiet-ones-their-log.md)
+- [A leader was deposed again and again while the voter that it needed caught up](bugs/catching-up-deposes-the-leader.md)
+- [`drover certs` replaced a node's certificate with a client's, and the reverse](bugs/certs-replace-a-namesake.md)
+- [A Go client ignored a renewed certificate with a lower role](bugs/client-ignores-a-lower-role.md)
+- [The Go client kept a connection that was acknowledged but never answered](bugs/client-keeps-a-stuck-connection.md)
+- [An idle Go client lost the cluster with the nodes that it knew](bugs/client-knows-only-its-seed.md)
+- [A command waits for as long as a node is paused](bugs/command-waits-for-a-paused-node.md)
+- [A connection outlived an expired intermediate certificate](bugs/connection-outlives-an-intermediate.md)
+- [A client's connection outlived its certificate](bugs/connection-outlives-its-certificate.md)
+- [A restored or cloned directory helps to elect a leader that lacks a write](bugs/copied-directory-votes.md)
+- [A part that was born from a restored leftover helped to elect a leader that lacked a write](bugs/copied-leftover-votes.md)
+- [A crash can still cost both copies of the manifest, or have a missing copy taken for damage](bugs/copies-and-crashes.md)
+- [Copied directories can wait for the operator during an upgrade](bugs/copies-wait-during-an-upgrade.md)
+- [Copied directories wait for a rotten entry of which there is a sound copy](bugs/copies-wait-for-an-entry-that-they-have.md)
+- [A sound copy waits for ever for a voter that has been removed](bugs/copy-asks-only-voters-that-are-gone.md)
+- [A copy of a directory that 0.1.0 last ran votes](bugs/copy-from-the-first-version-votes.md)
+- [A copy from when a node was alone serves old values](bugs/copy-of-a-lone-node-serves.md)
+- [A copy that 0.1.0 left votes if it is written over the directory](bugs/copy-over-an-unsealed-directory-votes.md)
+- [A copied directory gave a range the ID of another, whose keys were then gone](bugs/copy-reuses-range-ids.md)
+- [A copied directory votes with a replica that it gained after the copy](bugs/copy-votes-with-a-later-replica.md)
+- [`KEYS` with a costly pattern keeps other clients out](bugs/costly-patterns.md)
+- [Two nodes that dialed each other at once could stay apart for good](bugs/crossed-dials-never-connect.md)
+- [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
+- [A drain called a node empty whose damaged files held the last copy of a range](bugs/damaged-node-is-called-empty.md)
+- [`DBSIZE` of a small database gave a partial count when a node died](bugs/dbsize-counts-in-part.md)
+- [`DBSIZE` of a small database was only an estimate if it was slow to count](bugs/dbsize-estimates-a-slow-count.md)
+- [`DBSIZE` guesses while a range has no leader](bugs/dbsize-guesses.md)
+- [`DBSIZE` stays too high after deletions](bugs/dbsize-ignores-deletions.md)
+- [`DBSIZE` said 25,180 for 180 keys](bugs/dbsize-overestimates.md)
+- [One dead node still ended a slow restore, once the others had restarted](bugs/dead-node-ends-a-restore-after-restarts.md)
+- [One dead node ended a slow restore](bugs/dead-node-ends-a-slow-restore.md)
+- [A dead node came back while its peers still could not reach it](bugs/dead-node-revives-unwell.md)
+- [A dead node that came back stayed dead while other nodes were down](bugs/dead-node-waits-for-the-down.md)
+- [News of a dead range deleted its last copy during a recovery](bugs/dead-range-vouches-for-a-leftover.md)
+- [A full leader that heard too little kept its range, and refused every write](bugs/deaf-full-leader-keeps-its-range.md)
+- [A leader that was heard, but could not hear, kept its range silent](bugs/deaf-leader-holds-its-followers.md)
+- [Deleting small values from a full disk wedges it for good](bugs/deletes-wedge-a-full-disk.md)
+- [A sound cluster warned of an unfinished restore for ever](bugs/doubt-about-a-restore-never-ends.md)
+- [A drain of several nodes put two voters of a range in one zone](bugs/drain-crowds-zones.md)
+- [A drain called a node empty that kept the only spare copy of a rebuilt range](bugs/drain-ends-before-rebuilt-ranges-heal.md)
+- [Just after a recovery, a drain called the node empty on which it had rebuilt a range](bugs/drain-ends-just-after-a-recovery.md)
+- [A drain called a node empty that kept the last copy from before a recovery](bugs/drain-ignores-a-fenced-copy.md)
+- [A new planner ended a damaged node's drain before it had heard of the damage](bugs/drain-is-judged-before-vitals.md)
+- [A drain that leaves two nodes is accepted, and never ends](bugs/drain-leaves-two-nodes.md)
+- [A drain called a machine empty whose dead successor kept the only spare copy](bugs/drain-passes-over-a-dead-successor.md)
+- [`drain ADDRESS --wait` said "can be switched off" of a machine that held replicas](bugs/drain-picks-a-removed-store.md)
+- [`drain --wait` never ends if a later store at that address is dead](bugs/drain-waits-for-a-dead-successor.md)
+- [`drain --wait` says "can be switched off" of a machine that fills up again](bugs/drained-machine-fills-again.md)
+- [`status` hid the warning of lost writes, if its node had been drained](bugs/drained-witness-is-not-heard.md)
+- [Bugs, and what found them](bugs/early-bugs.md)
+- [A node that got no heartbeats was called live again once it held nothing](bugs/empty-node-has-no-witnesses.md)
+- [A node that was down and held nothing stayed suspect while planners kept changing](bugs/empty-node-stays-suspect.md)
+- ["Even" allowed up to 5% more than one range of bytes](bugs/even-allows-more-than-one-range.md)
+- [`wait --even` returned just before a dead node came back empty](bugs/even-before-a-dead-node-returns.md)
+- [Pipelines of `EXPIRE` on long values left a range unwritable for half a minute](bugs/expire-backlog.md)
+- [A node whose certificate had expired was ready](bugs/expired-node-is-ready.md)
+- [A leader that was moving away handed its range to the same failed successor again and again](bugs/failed-successor-is-chosen-again.md)
+- [A disk that fails most reads holds up the node's loop](bugs/failing-reads-stop-the-loop.md)
+- [During an upgrade, a failover made the event loop read from every log at once](bugs/failover-reads-every-log-at-once.md)
+- [A Go client with a round trip of 700 ms never found a route](bugs/far-client-finds-no-route.md)
+- [A write in doubt ended as unknown because its stamp was far ahead](bugs/far-stamp-ends-a-write-unknown.md)
+- [A node passed `/readyz` behind a firewall that spares open connections](bugs/firewalled-port-is-ready.md)
+- [The scrub took padding for rot that 0.1.0 had left torn](bugs/first-version-leaves-torn-padding.md)
+- [Tests that failed now and then](bugs/flaky-tests.md)
+- [Two floods took a small node past its memory](bugs/floods-take-uncounted-memory.md)
+- [A follower never supported a leader that had just restarted](bugs/follower-never-supports-a-restarted-leader.md)
+- [A client with a password keeps all slots for handshakes](bugs/forged-retry-keeps-the-handshake-slots.md)
+- [A range forgets all its old sessions in one step](bugs/forgetting-sessions-stops-the-loop.md)
+- [A witness can follow the other side of a fork](bugs/fork-goes-unnoticed.md)
+- [A cluster whose history has forked is called healthy](bugs/fork-is-called-healthy.md)
+- [Without a suspect, a snapshot or a removal took a forked log unseen](bugs/fork-is-replaced-unseen.md)
+- [Logs were compared only beside a suspect](bugs/fork-needs-a-suspect.md)
+- [A fork went unnoticed once its entries, or its boots, were too old](bugs/fork-outlasts-its-evidence.md)
+- [The only log with the lost writes is overwritten, and nobody is told](bugs/forked-log-is-overwritten.md)
+- [A former leader's slow snapshot holds up the one that the range needs](bugs/former-leader-holds-up-a-rescue.md)
+- [A forwarded write that died with its connection waited out a second](bugs/forward-outlives-its-connection.md)
+- [A write applied twice if a frozen node's peers had been replaced](bugs/frozen-node-outlives-its-peers.md)
+- [A write applied twice if a frozen node's witnesses had restarted](bugs/frozen-node-outlives-its-witnesses.md)
+- [A write applied twice if a node's clock stood still while it held an attempt](bugs/frozen-node-repeats-a-write.md)
+- [One full disk and one sick node left a range silent](bugs/full-disk-beside-a-sick-node.md)
+- [A full leader waited for ever for a successor that was gone](bugs/full-leader-awaits-a-lost-successor.md)
+- [A range whose leader had a full disk was called healthy](bugs/full-leader-is-called-healthy.md)
+- [A leader with a full disk kept its range if its successor was slow](bugs/full-leader-keeps-its-range.md)
+- [A log that filled during a recovery lost a write that had survived](bugs/full-log-loses-a-write-during-recovery.md)
+- [`FuzzMessage` fuzzed nothing](bugs/fuzz-message-fuzzes-nothing.md)
+- [A healthy cluster deleted a value for `GETDEL`, and threw the reply away](bugs/getdel-drops-its-value.md)
+- [Many `GETDEL`s of long values at once still lost some](bugs/getdel-tries-crowd-each-other.md)
+- [A burst of `GETDEL`s of long values ended as `UNKNOWN` with no fault](bugs/getdels-take-no-credit-for-their-values.md)
+- [Reads that had been given up held up others for minutes](bugs/given-up-reads-hold-up-others.md)
+- [go-redis still repeated a pipeline whose refused command ended with a read](bugs/go-redis-repeats-a-cut-pipeline.md)
+- [go-redis repeated a whole pipeline whose first command was refused](bugs/go-redis-repeats-a-pipeline.md)
+- [`/api/heat` keeps other clients out](bugs/heat-keeps-clients-out.md)
+- [A held-up command applied again if its planner had gone and come back](bugs/held-up-call-outlasts-a-planner.md)
+- [A command that had returned was carried out again, and undid the next one](bugs/held-up-call-undoes-a-later-one.md)
+- [A stranger's hoarded handshakes stop a node](bugs/hoarded-handshakes.md)
+- [After crashes of nodes, an idle Go client could miss the replacement of all nodes](bugs/idle-client-misses-new-nodes.md)
+- [Idle Go clients beyond the nodes' limits evicted other connections without end](bugs/idle-clients-evict-each-other.md)
+- [An idle range could keep a session for a whole retention after it was due](bugs/idle-range-keeps-a-session-twice-over.md)
+- [An `init` that the first node never heard of allowed a second](bugs/init-is-unknown-to-the-first-node.md)
+- [`init` founds a new cluster over a node's own store](bugs/init-over-a-store.md)
+- [A node exited once its quota of inodes was used up](bugs/inode-quota-ends-the-process.md)
+- [A needed link that begins to lose large packets both ways silenced its ranges for 5 to 6 s](bugs/jammed-link-times-out-twice.md)
+- [A node could not join while its link to the planner was broken](bugs/join-needs-a-link-to-the-planner.md)
+- [A range in the middle of a move elected both its faulty voters in turn](bugs/joint-range-elects-faulty-voters.md)
+- [A kept bug was caught for the wrong reason](bugs/kept-bug-trips-an-invariant.md)
+- [A node deleted the last good copy of a range, on an old view of its voters](bugs/kept-files-go-on-an-old-view.md)
+- [`recover` from a kept member list bars the survivors of a later recovery](bugs/kept-list-forgets-survivors.md)
+- [`recover` from an old kept member list bars sound nodes that it has seen](bugs/kept-list-hides-newer-nodes.md)
+- [A key expired up to ten minutes late after a restart](bugs/keys-expire-late-after-a-restart.md)
+- [A key lost time if its next leader had lagged, or had crashed just after an election](bugs/keys-lose-time-that-was-measured.md)
+- [Keys that `recover` left unavailable were shown nowhere](bugs/keys-without-a-range-are-not-shown.md)
+- [A report that was too large for its link was sent again for ever](bugs/large-report-is-sent-for-ever.md)
+- [A hundred writers of large values get nothing served, and exhaust a small node](bugs/large-values-collapse.md)
+- [Large writes outran a follower, and small ones ended as `UNKNOWN` behind them](bugs/large-writes-outrun-a-follower.md)
+- [One bad byte after a power cut loses a confirmed write](bugs/last-batch-rots.md)
+- [The simulator took a late answer for a late write](bugs/late-answer-passes-for-a-late-write.md)
+- [Late answers for other ranges kept a leader whose appends were lost](bugs/late-answers-excuse-lost-appends.md)
+- [A leader that restarted without its data held its followers](bugs/late-append-outlives-its-boot.md)
+- [A call that is held up revives a restore that has ended](bugs/late-claim-revives-a-restore.md)
+- [A client on a slow link threw away the answer to its question for the clock](bugs/late-clock-reading-is-dropped.md)
+- [A late manifest destroys the next backup in that place](bugs/late-manifest.md)
+- [A node that is late gets each write many times](bugs/late-node-gets-each-write-many-times.md)
+- [With one node dead and one late, a light client is refused as overload](bugs/late-peer-taken-for-overload.md)
+- [A leader that stepped down for a better majority won again at once](bugs/leader-of-a-stalled-majority-wins-again.md)
+- [A leader that could reach no spare node tried the same repair for ever](bugs/leader-reaches-no-target.md)
+- [A leader that could not apply its entries gave out a stamp that was too old, and a write ended as unknown](bugs/leader-that-cannot-apply-tells-an-old-clock.md)
+- [In an overload, one answer that was less late than the others deposed leaders](bugs/less-late-answer-deposes-leaders.md)
+- [A link outlived its certificate, and any connection its authority](bugs/link-outlives-its-certificate.md)
+- [A log that relocates to make room fills the disk](bugs/log-copies-fill-the-disk.md)
+- [The scrub of the Raft log checks memory, and not the disk](bugs/log-scrub-reads-memory.md)
+- [A copy from when a node was alone votes for a replica that it has never heard of](bugs/lone-copy-votes-for-a-stranger.md)
+- [A range with one replica waits for the operator if it loses an unflushed entry](bugs/lone-replica-loses-an-entry.md)
+- [With TLS, two nodes that had each started thousands of times could not connect](bugs/long-history-is-refused-with-tls.md)
+- [A node that had started a hundred times, and lost its large packets, could not reach a restarted peer](bugs/long-history-needs-large-packets.md)
+- [A power cut just after a missed split lost what the leftover had not flushed](bugs/long-log-goes-before-its-flush.md)
+- [A member list of over 1 MiB pins the system range](bugs/long-member-list.md)
+- [Routes with long keys take a node past its memory](bugs/long-routes-exhaust-memory.md)
+- [One missing, empty file made a node exit at every start](bugs/lost-format-marker-stops-a-node.md)
+- [One missing, empty file cost a node all of its data](bugs/lost-manifest-marker-costs-all-data.md)
+- [A clean stop lost a range's quiet time, if it came just after an election or a verify](bugs/lull-is-lost-at-a-stop.md)
+- [`backup` exits with 0 although its manifest went to another disk](bugs/manifest-on-another-disk.md)
+- [Thousands of clients, or a flood of lookups, collapse a cluster](bugs/many-clients-collapse.md)
+- [A voter that missed a split deleted the only copy of the other part](bugs/missed-split-deletes-the-other-part.md)
+- [`drover move` said "Moved" for another command's move](bugs/move-takes-another-for-its-own.md)
+- [A move's target took the term from a voter whose election was slow, and was faulty too](bugs/moves-target-takes-a-voters-term.md)
+- [A `MULTI` that got `NOAUTH` let the commands behind it through](bugs/multi-without-a-password.md)
+- [A `MultiPut` of large values took 48 s to be refused](bugs/multiput-fails-slowly.md)
+- [`MultiPut` does not always wrap its context's error](bugs/multiput-hides-its-deadline.md)
+- [One `MultiPut` of large values gets itself refused](bugs/multiput-overloads-by-itself.md)
+- [A node whose appends are lost is made leader again and again](bugs/mute-node-is-made-leader-again.md)
+- [A node that loses large packets is elected while another is down, and its ranges stay down](bugs/mute-node-keeps-the-longer-log.md)
+- [A node that held a needed voter was called removed, and forgotten](bugs/needed-node-is-forgotten.md)
+- [A snapshot that a range needed for its majority stayed paced](bugs/needed-snapshot-is-paced.md)
+- [A sound replica is given up with its neighbour's bad block](bugs/neighbours-block-costs-a-replica.md)
+- [A new planner called the cluster healthy while a voter waited for a snapshot](bugs/new-planner-vouches-for-a-voter.md)
+- [A flood of new sessions took a small node past its memory](bugs/new-sessions-pass-the-memory.md)
+- [Nothing was repaired while the planner kept changing](bugs/no-repair-while-planners-change.md)
+- [An old disk wears away the evidence by restarting](bugs/old-disk-outboots-its-witness.md)
+- [A heartbeat of an earlier boot made writes seem old](bugs/old-heartbeat-ages-writes.md)
+- [`GETDEL` destroyed a value that was far longer than its node expected, or whose leader died](bugs/old-value-finds-no-room.md)
+- [One bit of the manifest or the journal costs all of a node's data](bugs/one-bit-costs-all-data.md)
+- [One bit in a record of the Raft log costs the store at a restart](bugs/one-bit-of-the-log-costs-the-store.md)
+- [`GETSET`s of one byte got past the limit on sessions' memory](bugs/one-byte-opens-a-session.md)
+- [After one zone had grown, one crowded range made the planner crowd nearly all](bugs/one-crowded-range-crowds-all.md)
+- [One link lost its large packets, and the ranges that needed it stayed down](bugs/one-link-loses-large-packets.md)
+- [A few seconds of failed reads make a salvage give up all of a node's data](bugs/outage-gives-up-all-data.md)
+- [A few seconds of failed reads retire sound stores](bugs/outage-retires-sound-stores.md)
+- [An overload of all nodes cost every idle range its leader](bugs/overload-shuns-every-node.md)
+- [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
+- [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
+- [After `hScan`, `sScan` or `zScan`, phpredis returned the values of other keys](bugs/phpredis-hscan-shifts-replies.md)
+- [After an error of `SCAN`, phpredis returned the values of other keys](bugs/phpredis-scan-shifts-replies.md)
+- [After a `scan` in another database, phpredis returned the values of other keys](bugs/phpredis-shifts-after-select.md)
+- [After a `scan` in another database, phpredis took a `PONG` for a value or an `OK`](bugs/phpredis-takes-a-pong-for-a-value.md)
+- [Another client's `MGET` hung a Redis pipeline, which was then closed](bugs/pipeline-misses-its-wake-up.md)
+- [Pipelines of small commands ran every replica out of memory, again at each start](bugs/pipelines-poison-the-log.md)
+- [The plan of `recover` showed a leftover like a replica](bugs/plan-hides-a-leftover.md)
+- [The plan of `recover` did not warn of a replica that an earlier recovery had set aside](bugs/plan-hides-the-age-of-a-fenced-copy.md)
+- [The plan of `recover` did not warn that kept files may be old](bugs/plan-hides-the-age-of-kept-files.md)
+- [The planner stayed uneven for good when one range was unlike the rest](bugs/planner-stays-uneven.md)
+- [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bugs/put-off-snapshot-waits-to-be-asked.md)
+- [A quota that ran out at Pebble's manifest ended the process](bugs/quota-at-a-manifest-ends-the-process.md)
+- [On a copied directory, a range that splits from a rebuilt one never serves](bugs/rebuilt-range-splits-on-a-copy.md)
+- [Once, a rebuilt span lacked more writes than the check allows](bugs/rebuilt-span-lacked-two-seconds.md)
+- [After an interrupted `recover --allow-empty`, the record said that nothing became empty](bugs/record-hides-an-emptied-span.md)
+- [`drover recover` cannot read a replica whose records are damaged](bugs/records-without-a-copy.md)
+- [`drover recover` uses nothing of a log with one bad sector](bugs/recover-drops-a-damaged-log.md)
+- [`recover` takes working ranges for dead if nodes join while it runs](bugs/recover-empties-a-range-that-has-moved.md)
+- [`drover recover` waited for ever on a full disk](bugs/recover-hangs-on-a-full-disk.md)
+- [`recover` through a node that has been away bars the live survivors, and brings back old data](bugs/recover-on-a-partial-view.md)
+- [`recover` puts new ranges on a removed node](bugs/recover-onto-a-removed-node.md)
+- [`recover` overlooks newer nodes that have retired their stores, and brings back old data](bugs/recover-overlooks-retired-survivors.md)
+- [`recover` passed over a silent address of a removed node, and brought back old data](bugs/recover-passes-over-a-removed-address.md)
+- [`recover` passes over a silent address in `--addr`, and brings back old data](bugs/recover-passes-over-a-silent-address.md)
+- [`recover` took 12 minutes while working ranges split](bugs/recover-waits-for-splits.md)
+- [A recovery from a copy that had moved away passed for lost writes](bugs/recovery-from-an-old-copy-passes-for-a-loss.md)
+- [`recover` could never finish if the dead ranges had many long bounds](bugs/recovery-job-is-too-large.md)
+- [The number of an interrupted recovery is used again, and its keys then stay unavailable](bugs/recovery-number-is-used-again.md)
+- [A recovery brought back a restore that had ended, which then overwrote clients' writes](bugs/recovery-revives-a-restore.md)
+- [The `incr` of django-redis lost concurrent increments](bugs/redis-libraries-miscount.md)
+- [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bugs/refusals-keep-each-other-alive.md)
+- [After a refused `SELECT 1`, commands for that database went to database 0](bugs/refused-select-uses-database-0.md)
+- [A removed witness took an answer that showed nothing, and deleted its forked log](bugs/removal-takes-an-empty-answer.md)
+- [A removed password works long after its two seconds](bugs/removed-password-lingers.md)
+- [The scrub's renewal of old tables went past the disk's margin](bugs/renewal-passes-the-margin.md)
+- [A repeated `recover` lost a write that one run keeps](bugs/repeated-recovery-loses-a-write.md)
+- [A report on which the planner panicked would have been sent for ever](bugs/report-that-panics-is-repeated.md)
+- [Reports that had shrunk never grew again if every answer was slow](bugs/reports-stay-small.md)
+- [A restore succeeded without keys that a recovery had lost](bugs/restore-trusts-lost-parts.md)
+- [A sound backup cannot be restored if its ranges' first keys are long](bugs/restore-with-long-bounds.md)
+- [A store that is copied back over its own files is not noticed](bugs/restored-store-keeps-its-seal.md)
+- [A retired store rejoins only through `--join`](bugs/retired-store-needs-join-list.md)
+- [A retired store whose `roster.json` is damaged cannot be recovered](bugs/retired-store-without-a-roster.md)
+- [A retired store cannot be recovered if no copy of the member list is left anywhere](bugs/retired-store-without-any-roster.md)
+- [A command that had been tried again could still undo the next one](bugs/retried-command-applies-again.md)
+- [A callback of `Client.Start` that tried again could overflow its stack](bugs/retrying-callback-overflows-its-stack.md)
+- [A node that was down while its peers were replaced never comes back](bugs/returning-node-finds-nobody.md)
+- [One bad bit in `roster.json` stops a node for good, or spreads to all nodes](bugs/roster-bit.md)
+- [Rot between the log's frames is never found, and spoils the rebuilding of a page](bugs/rot-between-frames-spoils-the-parity.md)
+- [rueidis and valkey-go served stale reads from their caches](bugs/rueidis-caches-a-read.md)
+- [A pipelined scan passes a write that got `TRYAGAIN`](bugs/scan-passes-a-refusal.md)
+- [A script whose outcome was unknown was sent again, and counted twice](bugs/script-in-doubt-counts-twice.md)
+- [A stranger's second ClientHello gets round the bound on handshakes](bugs/second-client-hello-needs-no-slot.md)
+- [A second missed split of one range lost the last good copy of its part](bugs/second-leftover-has-no-tail.md)
+- [A second `restore` deletes the record of the first](bugs/second-restore-deletes-the-record.md)
+- [During an upgrade, only a replica's first offer of a snapshot waited for a comparison](bugs/second-snapshot-does-not-wait.md)
+- [Leaders that change very often make a sound voter missing](bugs/short-leaders-blame-a-voter.md)
+- [Leaders that keep changing hide a voter that does not keep up](bugs/short-leaders-hide-a-voter.md)
+- [A node that lacks its last acknowledged entry panics at every start](bugs/short-log-panics.md)
+- [A write in doubt could end as unknown before its 5 s were over](bugs/short-retention-lacks-a-margin.md)
+- [A shortage ended the process while it opened its directory](bugs/shortage-at-the-directory-ends-the-process.md)
+- [A lack of descriptors or a quota still ended the process, at the files beside a manifest](bugs/shortage-beside-a-manifest-ends-the-process.md)
+- [A lack of file descriptors or inodes ended the process](bugs/shortage-ends-the-process.md)
+- [A silent flood from one host keeps other hosts out](bugs/silent-flood.md)
+- [A drained node was called empty while it led a range](bugs/silent-node-is-called-empty.md)
+- [A slow backup gave up although no range was down](bugs/slow-backup-gives-up.md)
+- [A slow backup took far over a minute to give up on a range that was down](bugs/slow-backup-is-slow-to-give-up.md)
+- [The second sync made slow disks count as stalled](bugs/slow-disk-counts-as-stalled.md)
+- [With one node dead and slow disks, a light client was refused as overload](bugs/slow-disk-taken-for-overload.md)
+- [Storage that is slow to answer is taken for hung, and no backup to it succeeds](bugs/slow-storage-taken-for-hung.md)
+- [A range with slow voters never elected a leader](bugs/slow-voters-elect-nobody.md)
+- [During an upgrade a snapshot took a forked log, although a member could prove the fork](bugs/snapshot-asks-only-its-sender.md)
+- [A snapshot that arrived just as a log entry was found damaged crashed the node](bugs/snapshot-over-a-lost-entry-panics.md)
+- [A replica that was receiving a snapshot was elected, and served nothing](bugs/snapshot-receiver-is-elected.md)
+- [A snapshot of the left part replaced the last good copy of the right part](bugs/snapshot-replaces-last-copy-of-a-part.md)
+- [A sound store was set aside if a snapshot or its removal came first](bugs/sound-store-is-replaced.md)
+- [A log that spares quiet ranges grows far past its limit](bugs/spared-log-passes-its-limit.md)
+- [A read-only client can make every later backup unrestorable](bugs/split-at-a-scan-bound.md)
+- [A split forgot what had been written to an empty range](bugs/split-forgets-size.md)
+- [`split` waits 4 s for a new planner](bugs/split-waits-for-the-planner.md)
+- [A witness that has crashed does not guard the log with the lost writes](bugs/stale-descriptor-leaves-a-log-unguarded.md)
+- [With two stalled disks, writes ended as unknown long after the majority was lost](bugs/stalled-majority-holds-a-write.md)
+- [With two stalled disks, writes ended as unknown in place of being refused](bugs/stalled-majority-takes-writes.md)
+- [Without a planner, the status called nodes with stalled disks live, and hid their ranges](bugs/status-hides-stalled-disks.md)
+- [Without the system range, `status` can omit an unfinished restore](bugs/status-omits-a-restore.md)
+- [SIGTERM dropped the replies to commands that it had applied](bugs/stop-drops-replies.md)
+- [A node that stops gave go-redis refusals that it does not retry](bugs/stop-is-taken-for-a-stream.md)
+- [An increment applied twice after its client's clock had stood still](bugs/stopped-clock-repeats-a-write.md)
+- [A write applied twice if its client's clock stood still, and no other node showed that](bugs/stopped-clock-without-witness.md)
+- [A node that reached only one peer kept its ranges from repair](bugs/stranded-leader-blocks-repair.md)
+- [A replayed TLS handshake stops a cluster](bugs/strangers-certificates.md)
+- [A node that led nothing lost its pool of credit to stray calls](bugs/stray-calls-empty-the-pool.md)
+- [Three flipped bits of the Raft log pass for one, and are served](bugs/three-bits-pass-for-one.md)
+- [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bugs/tls-backlog-passes-a-refusal.md)
+- [Under TLS, a write passed a large `SET` that was refused for lack of memory](bugs/tls-write-passes-a-large-set.md)
+- [A power cut could leave padding that the scrub took for rot](bugs/torn-padding-passes-for-rot.md)
+- [A power cut tears the log's parity, and a bad page then costs the store](bugs/torn-parity-mends-nothing.md)
+- [A trial append cut a node off from the leader that needed it](bugs/trial-silences-a-needed-follower.md)
+- [A leader whose appends only trickle through keeps its range](bugs/trickling-leader-keeps-its-range.md)
+- [Of two `restore --dismiss` at once, one blamed another restore](bugs/two-dismissals-blame-a-restore.md)
+- [Two full disks kept a leader whose appends were lost](bugs/two-full-disks-keep-a-mute-leader.md)
+- [Unfinished TLS messages take a node past its memory](bugs/unfinished-tls-messages.md)
+- [A store that was set aside did not count as damage, if its identity could not be read](bugs/unidentified-store-is-no-damage.md)
+- [Copies of a directory that never joined wait for ever](bugs/unjoined-clones-wait.md)
+- [One failed read at a start ended the warning of lost writes](bugs/unread-fork-is-forgotten.md)
+- [A flood of large Redis gets had other clients' small commands refused](bugs/unread-gets-take-the-redis-credit.md)
+- [A bad sector in one payload costs the store if it cannot be written again](bugs/unwritable-payload-costs-the-store.md)
+- [`verify` said that all replicas agree, without having read the last keys](bugs/verify-misses-keys-that-split-off.md)
+- [`drover verify` or the scrub restarts two damaged nodes together, and sound ranges go down](bugs/verify-restarts-nodes-together.md)
+- [`verify` never ends if a node restarts while ranges keep splitting](bugs/verify-waits-for-splits.md)
+- [A range refuses everything while a voter that it needs is a lease late](bugs/voter-a-lease-late-is-taken-for-dead.md)
+- [A voter took the term from the candidate that it had just voted for](bugs/voter-takes-the-term.md)
+- [Voters whose votes were slow took each other's terms for ever](bugs/voters-outwait-each-other.md)
+- [Voters waited for a candidate that did not hear their votes](bugs/voters-wait-for-a-deaf-candidate.md)
+- [An old disk serves although a peer that saw it is up](bugs/witness-is-not-asked.md)
+- [A planner that woke from a pause called a sick cluster healthy](bugs/woken-planner-calls-healthy.md)
+- [A Redis write behind a doubt could take 5 s](bugs/write-behind-a-doubt-gets-more-time.md)
+- [A Redis write behind an unknown one ended as unknown too, long after the majority was lost](bugs/write-behind-a-doubt-is-unknown.md)
+- [A write that waited in the socket behind a full pipeline passed one that got `TRYAGAIN`](bugs/write-behind-a-full-pipeline-passes.md)
+- [A Redis write behind a read of its key was refused for a stamp that was too high](bugs/write-behind-a-read-keeps-an-old-guess.md)
+- [A pipelined write passed a `GETSET` that had waited for room, and got `TRYAGAIN`](bugs/write-passes-a-getset-without-room.md)
+- [A pipelined write passes a `DEL` of several keys that gets `TRYAGAIN`](bugs/write-passes-a-refused-del.md)
+- [A write that arrived while its node was paused passed one that then got `TRYAGAIN`](bugs/write-passes-after-a-pause.md)
+- [A Redis write passed a refused `MSET` whose reply had not left](bugs/write-passes-an-untold-mset.md)
+- [Writes of a Redis pipeline passed earlier ones of their key that got `TRYAGAIN`](bugs/writes-pass-a-refused-one.md)
+- [An address that was heard while there was no planner is kept for ever](bugs/wrong-address-is-kept.md)
+- [With a late voter, a tie still split the vote](bugs/yield-ends-before-the-answer.md)

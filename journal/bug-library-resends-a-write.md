@@ -1,12 +1,0 @@
-# A Redis library's own resend can apply a write twice (open)
-
-**How it showed.** A trial of real Redis clients found it. A command that go-redis or ioredis sends again, after a timeout or a broken connection, can apply twice, as it can with Redis.
-go-redis 9 also sends a whole pipeline again whose first command is refused. [That is mended](bug-go-redis-repeats-a-pipeline.md), unless the refusal is made before any more of the pipeline has arrived.
-
-**Cause.** The command has no ID, and the same bytes come from a client that wants a second write.
-
-**Fix.** None is possible in a server, for that reason. [Turn resends off](../docs/redis.md).
-
-**Test.** `TestAWriteThatGoRedisSendsAgainAppliesOnce`, which is expected to fail.
-
-A resend can also [reorder writes](bug-go-redis-reorders-a-stream.md).

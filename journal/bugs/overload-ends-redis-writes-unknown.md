@@ -1,0 +1,20 @@
+# An overload can end a few Redis writes as `UNKNOWN`
+
+Status: open.
+
+**Open,** in part. No write is lost or applied twice.
+
+**How it shows.** 200 Redis connections each keep a `SET` of 1 MiB open, on three nodes that share four cores with them. One write ended as `UNKNOWN` in one run of three, among 800 that were served. It used to be dozens in each run.
+[Thousands of clients on starved nodes](../decisions/many-clients.md) have done the same. So do [deep pipelines of `EXPIRE` on values of 1 MiB](expire-backlog.md): from 19 to 419 writes in a run of 8 s.
+A `GETDEL` that ends so [may have removed its value](getdel-in-doubt-loses-its-value.md): [2 of 2,000 did](getdel-tries-crowd-each-other.md), when 100 connections asked for values of 1 MiB and the leader was paused.
+
+**Cause.** A Redis command has 2.5 s. It may wait one of them for credit, and a node that is short of CPU can then take the rest over it.
+
+**What was tried.** [Less is in flight](large-values-collapse.md), and a refused write is not sent again when its time is nearly up. That made it rare where the writers use Redis.
+[Large writes no longer outrun a follower](large-writes-outrun-a-follower.md), and `overload-large-values` of `tools/check`, which had failed every run, then passed five of five.
+[A `GETDEL` takes credit for its value](getdels-take-no-credit-for-their-values.md), unless those before it were short. A starved node's rounds can still take half a second.
+These did not end it: [more patience with a late node](late-node-gets-each-write-many-times.md); taking only 512 KiB of clients' large calls in each round, which made it worse; and 100 MiB more for the heap. Refusing writes by the length of the node's own rounds was not tried.
+No bound on the queue can rule it out,
+since the node may slow down after the write has left. A longer time for the command would, but common clients give up after 3 s.
+
+**Test.** `TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown`, which is expected to fail, and often passes.

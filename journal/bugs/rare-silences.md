@@ -1,0 +1,29 @@
+# The simulator has found silences that were never traced
+
+Status: open.
+
+**Open.**
+
+**How it shows.** At `127170b`, 7 of 58,500 new seeds failed. None lost a write or gave a wrong answer. In seed 7119631 a range was silent for over 5 s, since an ignored leader won again after another had made way. Seeds 4103, 4354, 4807 and 4928 failed once slow disks were no excuse, and so did 1354 with a first fix.
+
+**Cause.** Not traced. [Several causes of that kind](slow-voters-elect-nobody.md) have been mended since.
+
+**What was tried.** Those six seeds pass now. That proves little, since every change redraws them, and there are likely more.
+
+**A later search.** About 125,000 new seeds of all four kinds had seven failures. All are mended: [82022825 and 83082606](full-leader-is-called-healthy.md), [83090215](late-answer-passes-for-a-late-write.md), which was a mistake of the check, [82023609](old-heartbeat-ages-writes.md), [83091630](full-leader-awaits-a-lost-successor.md) and [83030127](accused-leader-spares-a-needed-follower.md). The last was:
+- 83111846: a node that was deaf to some messages won an election 2.4 s after the votes were cast, led for the 2 s that it takes to be ignored, and then held a forwarded read for 0.5 s. The read missed its limit by a moment, although the range served again.
+
+At `c240fc64`, 3,000 new disasters passed, and one of 20,000 new seeds failed, again by silence:
+- 71016306: a leader was clogged as a move demoted it. After 3 s a node whose appends were lost won the election, and led for 2 s. A write missed its limit just as the next leader was elected.
+
+**The first of these two is mended,** as far as a script repeats it: its voters [waited for as long as the candidate kept asking](voters-wait-for-a-deaf-candidate.md).
+
+**The second is mended in part:** the move's target [no longer takes the term](moves-target-takes-a-voters-term.md) from a voter that stands. It still wins if that voter's disk takes over 400 ms to record its candidacy, since the voter asks for no vote until then.
+Two faulty leaders in a row cost at least 2 s each. A node cannot know that its appends are lost before it has led, and to give a new leader less than 2 s would also depose sound ones whose followers are late.
+
+**Another search,** from seed 91000001 at `5e5ccad4`, found [91007109](put-off-snapshot-waits-to-be-asked.md) and [91031195](leader-that-cannot-apply-tells-an-old-clock.md), which are mended.
+In 91053976, with memory short, a node that had just woken from a pause refused a write as forgotten, and the write ended as unknown. That is [a write that ends as unknown](refused-write-ends-unknown.md), under "A late first heartbeat", and no silence.
+
+**At `8a774bed`,** four of the 50,000 seeds from 93000001 failed, none by a wrong answer. In 93002874, 93023840 and 93024467 the range changed its leader once or more amid faults, and the next leader came too late; that is from a glance at their traces. 93042749 was not traced.
+
+**Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.

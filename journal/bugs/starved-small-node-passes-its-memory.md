@@ -1,0 +1,16 @@
+# A small node that is short of CPU can pass its limit on memory
+
+Status: open.
+
+**Open.** It is what is left of [the collapse under large values](large-values-collapse.md).
+
+**How it shows.** `TestLargeValuesStayWithinMemory` has 100 clients write values of 1 MiB to nodes of 128 MiB, which may take 160. On a machine whose 32 cores were all taken by other work,
+a node reached 171 and 180 MiB, in 2 runs of 8. Storage's share was then cut by a further 12 MiB, and seven runs on a quiet machine peaked at 115 to 143. It was not run on a saturated one again.
+An independent tester once saw a node of 256 MiB reach 327, of 320 allowed, under 192 such writers in pulses while others filled its caches. That was 1 of 11 runs with [the heap's loan](large-writers-starve-a-light-client.md) as it first was; 11 without it reached at most 286.
+It was not traced, so whether the loan was to blame is not known. The loan now stops 32 MiB sooner on such a node.
+
+**Cause.** The requests in flight, their copies and the connections' buffers fill Go's part of the memory, so the collector runs without a pause. Whatever is allocated while a collection is held up comes on top.
+
+**What was tried.** Smaller caches, and reserving room in turn. Not yet tried: reading no large request while the heap is over its limit.
+
+**Test.** None shows it every time. That test does now and then, beside other work.

@@ -1,0 +1,13 @@
+# Two histories failed the check of linearizability, and were lost
+
+Status: open.
+
+**Open.**
+
+**How it shows.** In [early runs of `chaos`](../../docs/guarantees.md#the-record-of-drover-lab-chaos), three histories failed their check. One was kept, and is linearizable. Of the two that were lost, one had run out of time.
+
+**Cause.** Not known for the other.
+
+**What was tried.** [The checker](../decisions/long-histories.md) was mended, and a failed run now keeps its history. Independent checks have since recorded over 40 million operations under kills, pauses, partitions and power cuts, with no lost write or stale read.
+
+**Test.** None can show it, since nothing of it is left. Every run of `chaos` makes the same check.

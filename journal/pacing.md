@@ -1,94 +1,0 @@
-# The pace of moves
-
-**The problem.** Each node used to [learn what its write latency was without moves](learned-pace.md), and slowed its moves while latency was above that. It stopped them for
-1.5 s in every 12 to learn again. Three things were wrong with that.
-
-- **It slowed moves that hurt nobody.** A node's latency also rises when it fills, or when its host takes its cores. At full size, nine tenths of the moves took 140 s and the slowest
-  new nodes as long again, with no gain that clients could see. `flood` gave a new node anything from 35 to 72 MB/s.
-- **It hurried when it should not.** A noisy minute before the join became the baseline. One such `grow` was even in 27 s, at nearly twice the usual p99.
-- **It was hard to reason about:** 367 lines, with about two dozen constants and a memory of minutes.
-
-## Two designs
-1. **The learned baseline,** with its probes. `cc9ba53` is the last commit that has it.
-2. **Absolute signals** (`c62d416`, and kept). The pace is a function of the last second or so, in 220 lines.
-
-| A node that | Moves data at |
-|---|---|
-| Has clients | A steady pace: 80 MB a second each way, and 26 ms more for each small snapshot that arrives |
-| Has less than one request in progress on average, as have its senders | Up to ten times that |
-| Has a median delay of over 5 ms at its log's sync or on the way of its snapshots, or has storage that is behind | The steady pace divided by the square of how far it is over, but at least 10 MiB a second |
-
-A chunk's delay is its round trip from the grant, less the time that the sender held the grant, and less the shortest trip so far. So distance does not count as a queue. Repairs are not
-counted as snapshots, and `move-rate` replaces the whole table except for storage. [Slots and priorities](learned-pace.md#slots-and-bytes) are as they were.
-
-**We meant to use the loop's delay too, and did not.** It says how fast a machine is, and little about the moves. Before any move, its p99 ran from 0.8 to 2.5 ms on six like VMs under like load, and
-the moves added 0 to 1.6 ms to that. Any threshold would have held some node down for good. In an overload it is high everywhere, just when moves are the way out.
-Without it, no signal sees a lack of cores. So the steady pace has to be safe by itself, and [snapshots yield their core](cost-of-moves.md#giving-the-core-back).
-
-Until `1c8f369`, the second limit was a separate one of 30 snapshots a second, and every figure below is from then unless it says otherwise. That is the same pace for `grow` and for `flood`. But `full`'s
-ranges of 2.6 MB would have met both limits at once, at 78 MB/s. They now get 44 MB/s, which should make it even in about 160 s. **`full` has not been run with either.**
-
-**The two steady limits are constants, chosen by these runs.** The first is about the least that fills a new node at 70 MB/s, and the second about the least that makes `grow` even in 100 s. One limit cannot
-serve both: on a quiet VM, a small `grow` at only 27 MB/s had a write p99 of 20.4 ms, against 8.3 at 10 MB/s. (On a noisy one it was 30.5 against 44.5.) On machines of another class an operator may want `move-rate`.
-
-## Large ranges: `flood`
-All runs were on the same ten cloud VMs of 4 cores, capped as in [flood](flood.md). Their hosts took up to 0.4 cores from some, and 0.95 from one in the last run. No request failed in a run that finished, and no answer was wrong.
-The first four had 60 or 70 s of load before the join, and held even for 5 or 10 s. The fifth had 120 s and 30 s, and the last two 120 s and 60 s.
-
-| Pace | Commit | Write p99 before, ms | During, ms | Ratio | MB/s into a new node | Last tenth ÷ whole |
-|---|---|---|---|---|---|---|
-| Learned baseline | `7da2abb` | 21.8 | 24.2 | 1.11 | 55.6 | 0.22 |
-| `move-rate 90MiB` | `7da2abb` | 16.6 | 31.6 | 1.90 | 88.1 | 0.17 |
-| Absolute, steady at 84 MB/s | `c62d416` | 13.0 | 17.8 | 1.37 | 79.4 | 0.18 |
-| Absolute, at 80, during [a trial](cost-of-moves.md#giving-the-core-back) | `31ebe43`, changed | 13.8 | 17.3 | 1.25 | 76.5 | 0.17 |
-| Absolute | `5477b2b` | 11.4 | 14.8 | 1.30 | **59.1** | **0.38** |
-| Absolute | `edb979f` | | | | **Never held even** | |
-| Absolute | `edb979f` | 18.6 | 30.7 | **1.65** | **55.9** | **0.36** |
-
-
-**All three runs with the full "before" missed 70 MB/s.** The moves themselves ended after 108, 110 and about 112 s, which is 73 to 76 MB/s. But the figure counts the time until the cluster stays even, and the new
-check for slow nodes kept unsettling the leaders. A node whose host took its cores was called slow and gave up its leaders, and the others were then off their shares for a while.
-
-- At `5477b2b` that happened to two nodes in turn, and the cluster stayed even from 139 s.
-- At `edb979f`, with a stricter check, the first run was even for nearly a minute and was then unsettled several times. We ended it 270 s after the join, and it left no report.
-- In the last run one node lost 0.95 cores to its host, and was slow to the end. Write p99 was 36.6 ms after the moves, which is higher than during them.
-
-One more run of `5477b2b` was stopped while it loaded its data. The other nodes' leaders are [now kept nearly even](slow-nodes.md#keeping-the-other-nodes-even) while a slow node sheds or regains its own, but the run still misses its limit.
-
-Under the learned baseline, the senders' budgets averaged from 28 to 71 MB/s, and the receivers' went unused. Under absolute signals, every node kept the steady pace throughout the run in which we sampled it.
-
-## Small ranges: `grow`
-3 nodes grew to 5 at a quarter of the load, once with each design on each of two cloud VMs of 8 cores.
-
-| | VM A, learned | VM A, absolute | VM B, learned | VM B, absolute |
-|---|---|---|---|---|
-| Write p99 before, ms | 8.1 | 5.0 | 7.0 | 8.3 |
-| Write p99 during, ms | 8.6 | 9.7 | 13.4 | 21.8 |
-| Write p99 after, ms | 6.0 | 6.6 | 13.2 | 10.4 |
-| Until even, s | 58 | 46 | 72 | 46 |
-| Last tenth ÷ whole | 0.24 | 0.15 | 0.17 | 0.15 |
-
-**Here the learned baseline had the lower p99,** by going slower. These VMs get twice as many moves for each core as the 32-core machine does. On that one the learned baseline took 92 to 99 s, which
-is the steady pace. We could not compare the two there. One run of `1c8f369` on VM A was also even after 46 s; its host took cores meanwhile, and write p99 was 22.7 ms during the moves and 13.7 after.
-
-At full size on a shared machine, `c62d416` was even after 90 s, of which the last tenth took 12. That machine was too busy for its latencies to mean anything. `7da2abb` had taken 50 s there, because
-the noise had become its baseline.
-
-`chase` sets its own rate, and still needs one snapshot for each replica, 589 to 631 MB of log and no stall over 57 ms. Its limit of 8 ms for the hot range's p99 was missed on both machines that we had:
-12.4 on VM A and 23.9 on the shared one. It was higher than 8 before the moves on both. The records of all these runs are in [pace.json](../docs/results/pace.json).
-
-## A slow link
-Three nodes on one VM grew to four, and the new node's link was capped at 300 Mbit/s, or 37.5 MB/s. The automatic pace swung between 20 and 45 MiB/s, the node took in 30 MB/s, and `drover moves` named the network.
-But its peers, which reached each other over loopback, then called the node slow, and the growth stopped at 10 moves of 18 for as long as we watched. That also happened with `move-rate 80MB`, which went on after half a minute.
-So these two runs show that the signal works, and not what it gains. **A queue of 5 ms may be enough for a new node to be called slow.** We did not repeat this with the stricter check.
-
-
-## A slow receiver
-A slow receiver's share waits at the planner and in its own queue, and uses none of a sender's budget. That needed no change. In the planner's model, with one or two new nodes at a twentieth of the
-others' pace, the others fill at most 3% later (`TestASlowReceiverDoesNotHoldUpTheOthers`).
-
-## Decision
-Absolute signals stay. They make the time of a growth predictable, and nothing in a node's past can leave it crawling. **The price is that they do not adapt to cores.** Where a machine is small for its
-load, the learned baseline goes slower and keeps p99 lower.
-
-*What went wrong on the way.* The first version took chunks that queued for a busy receiver for a queue in the network. On a VM whose host took its cores, that stretched a growth from 90 s to 100 and 103 (`31ebe43`).
