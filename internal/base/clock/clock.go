@@ -1,7 +1,7 @@
 // Package clock measures durations on one machine.
 //
 // Leases are only as good as this clock, so it must keep running while the
-// process is paused or the machine sleeps, and must never be set. Readings of
+// process is paused or the machine sleeps, and must never be set or slewed. Readings of
 // two machines are unrelated: comparing them is always a bug.
 package clock
 

@@ -1,0 +1,39 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestNowIsTheUnslewedClockAndTheTimeSuspended(t *testing.T) {
+	asleep := measureSuspended()
+	before, now, after := read(unix.CLOCK_MONOTONIC_RAW), Now(), read(unix.CLOCK_MONOTONIC_RAW)
+	if raw := now.Add(-asleep); raw < before.Add(-precision) || raw > after.Add(precision) {
+		t.Errorf("read %d between %d and %d, after %v of suspension", now, before, after, asleep)
+	}
+}
+
+func TestSuspensionsAreMeasuredWhenTheWallClockLeaps(t *testing.T) {
+	var s suspensions
+	for _, step := range []struct {
+		name                 string
+		lead, measured, want time.Duration
+	}{
+		{"at the start", time.Hour, time.Second, time.Second},
+		{"with nothing changed", time.Hour + time.Microsecond, time.Minute, time.Second},
+		{"after a suspension", time.Hour + 5*time.Second, 6 * time.Second, 6 * time.Second},
+		{"after the date was set back, with a low measurement", time.Minute, 5 * time.Second, 6 * time.Second},
+	} {
+		if got := s.total(int64(step.lead), func() time.Duration { return step.measured }); got != step.want {
+			t.Errorf("%s: got %v, want %v", step.name, got, step.want)
+		}
+	}
+}
+
+func BenchmarkNow(b *testing.B) {
+	for b.Loop() {
+		Now()
+	}
+}
