@@ -34,7 +34,7 @@ var (
 // nodes restart. No node may crash, the replicas must agree afterwards, and nothing that was sent with a read-only
 // certificate may have been written.
 func TestAbsurdRequests(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	if *absurdFor == 0 {
 		t.Skip("give -absurd")
 	}

@@ -14,7 +14,7 @@ import (
 // backup.md: if the storage fails for a minute, "the command gives up and says why". Here it takes requests,
 // and never answers them.
 func TestABackupGivesUpOnStorageThatDoesNotAnswer(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
 	c.run("put", "k", "v")
@@ -33,7 +33,7 @@ func TestABackupGivesUpOnStorageThatDoesNotAnswer(t *testing.T) {
 
 // A gateway takes a part at once, and answers when it has passed it on over a slow link.
 func TestABackupWaitsForStorageThatIsSlowToAnswer(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
 	c.run("put", "k", "v")

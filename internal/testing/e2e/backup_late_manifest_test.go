@@ -15,7 +15,7 @@ import (
 // The write of a backup's manifest is held up. The operator ends the command and, as backup.md says, runs it
 // again in the same place. The first write then arrives. It must not spoil the backup that has succeeded.
 func TestALateManifestDoesNotSpoilTheBackupThatFollowed(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{}))
 	c.fill(10, 10)

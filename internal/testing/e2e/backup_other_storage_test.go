@@ -14,7 +14,7 @@ import (
 //
 // The command picks a node at random for each small file, so the test takes many backups.
 func TestABackupThatSucceedsHasItsManifestInTheSharedStorage(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	shared, private := s3test.Start(t), s3test.Start(t)
 	c := start(t, localcluster.Options{Prepare: func(n *localcluster.Node) error {
 		n.Env = shared.Env(n.String())

@@ -14,7 +14,7 @@ import (
 
 // Some services that speak S3's protocol answer a conditional write with 501.
 func TestABackupNeedsNoConditionalWrites(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{}))
 	c.fill(10, 10)
@@ -30,7 +30,7 @@ func TestABackupNeedsNoConditionalWrites(t *testing.T) {
 
 // Others ignore the condition. A late manifest then replaces that of the next backup, which must restore all the same.
 func TestALateManifestLeavesASoundBackupWhereNothingStopsIt(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{}))
 	c.fill(10, 10)

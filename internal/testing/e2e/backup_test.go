@@ -183,8 +183,9 @@ func (c cluster) count() map[string]*counter {
 	return counters
 }
 
+//gate:race
 func TestBackupUnderLoadAndFaults(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{Nodes: 4}))
 	want := c.fill(2000, 1000)
@@ -438,8 +439,9 @@ func TestRestoreKeepsRemainingTimesToLive(t *testing.T) {
 	c.contents().mustEqual(t, dataset{"kept": "for ever", "hour": "v"})
 }
 
+//gate:race
 func TestBackupDuringAnUpgrade(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	u := startUpgrade(t, 3)
 	dir := "file://" + t.TempDir()
 	u.run("put", "k", "v")

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
 	"runtime"
 	"slices"
@@ -29,29 +28,17 @@ const hangTimeout = 90 * time.Second
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-// long, as a test's first line, leaves it out of a plain `go test`, which has ten minutes for
-// this package, also on two cores. It runs if -run selects it, as .ci/run does.
-func long(t *testing.T) {
+// needsCores, as a test's first line, has .ci/run give the test that many cores of its own: 2 for most,
+// and 4 or more for one that loads its nodes fully or judges how long something took. It leaves the test
+// out of a plain `go test`, which has ten minutes for this package, also on two cores, unless -run selects it.
+func needsCores(t *testing.T, cores int) {
 	t.Helper()
 	if flag.Lookup("test.run").Value.String() == "" {
 		t.Skip("runs in .ci/run, or if -run selects it")
 	}
-}
-
-// longOnFewCores is long, on a machine that runs too few tests side by side to have time for this one.
-func longOnFewCores(t *testing.T) {
-	t.Helper()
-	if runtime.GOMAXPROCS(0) < 8 {
-		long(t)
-	} else if os.Getenv("DROVER_TEST_LEFT_OUT") != "" { // .ci/run cannot tell: nproc does not see a container's quota.
-		t.Skip("a plain `go test` runs it on this machine")
+	if have := runtime.GOMAXPROCS(0); have < cores {
+		t.Logf("this test is meant for %d cores, and has %d", cores, have)
 	}
-}
-
-// heavy is long, for a test that needs the machine to itself. .ci/run runs those one at a time.
-func heavy(t *testing.T) {
-	t.Helper()
-	long(t)
 }
 
 // A cluster is a local one whose every failure ends the test.

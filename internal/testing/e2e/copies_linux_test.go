@@ -44,7 +44,7 @@ func (f forgetful) statusEndsItsWarning() {
 
 // With another voter down, a sound copy cannot be told from an old one.
 func TestACopyWaitsForTheMissingVoterUnlessItIsTrusted(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.put("k", "new")
 	f.Kill()
@@ -65,7 +65,7 @@ func TestACopyWaitsForTheMissingVoterUnlessItIsTrusted(t *testing.T) {
 
 // The leader is paused when the copy is made. It wakes to find B as it left it, and does not know of its successor.
 func TestACopyDoesNotFollowADeposedLeader(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.a, f.c = f.c, f.a
 	f.c.Pause()
@@ -93,7 +93,7 @@ func (f forgetful) unseal() {
 
 // D has joined since the copy, and is the only other node that is up.
 func TestAWitnessTellsAStoreThatDoesNotKnowIt(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{Peak: 4})
 	f.c.Kill()
 	restore := f.copyB()
@@ -122,7 +122,7 @@ func TestAWitnessTellsAStoreThatDoesNotKnowIt(t *testing.T) {
 }
 
 func TestANodeThatCannotSaveItsSightingsSaysSo(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	obstacle := filepath.Join(f.a.Dir, "sightings.json.new")
 	eventually(t, func() error { return os.Mkdir(obstacle, 0o700) })
@@ -165,7 +165,7 @@ func (f forgetful) startOldB(afterWrite func()) {
 }
 
 func TestAForkIsKeptAndReported(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for name, laterWrites := range map[string]int{"the witness has not recorded the commit": 0, "it has": 5} {
 		t.Run(name, func(t *testing.T) {
 			f := startForgetful(t, localcluster.Options{})
@@ -199,7 +199,7 @@ func TestAForkIsKeptAndReported(t *testing.T) {
 
 // The copy's witness is lost for good, and the operator turns to `drover recover` before reading the status.
 func TestRecoverBesideACopyEndsInACluster(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.put("k", "new")
 	lost := f.a.ID()
@@ -214,7 +214,7 @@ func TestRecoverBesideACopyEndsInACluster(t *testing.T) {
 
 // B was copied before it had any replica, so it has none to doubt. C cannot save what it sees of B, and sends it k=old.
 func TestACopyDoubtsAReplicaThatItGainedLater(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{Peak: 4})
 	added, err := f.Add(testContext(t), 1)
 	check(t, err)
@@ -240,7 +240,7 @@ func TestACopyDoubtsAReplicaThatItGainedLater(t *testing.T) {
 // Logs can differ without a conflict, if both sides had an election in one term. So A must not wait for one. Here the copy
 // usually stops before it has voted, which A cannot know.
 func TestAForkIsReportedWithoutAConflict(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	old := f.b.ID()
 	f.startOldB(func() {})
@@ -261,7 +261,7 @@ func TestAForkIsReportedWithoutAConflict(t *testing.T) {
 
 // The copy is from when B was the whole cluster, so it has nobody to ask.
 func TestACopyOfAClusterOfOneDoesNotServeOnceThatHasGrown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1, Peak: 3})
 	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
 	f.put("k", "old")
@@ -277,7 +277,7 @@ func TestACopyOfAClusterOfOneDoesNotServeOnceThatHasGrown(t *testing.T) {
 }
 
 func TestAMovedClusterOfOneServesOnceItIsTrusted(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})
 	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
 	f.put("k", "new")
@@ -300,7 +300,7 @@ func TestAMovedClusterOfOneServesOnceItIsTrusted(t *testing.T) {
 
 // A range that the original has made may live on elsewhere, so the copy must not give its ID to another.
 func TestACopyDoesNotReuseTheRangeIDsOfItsOriginal(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})
 	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
 	split := func(key api.Key) (id ranges.RangeID) {

@@ -17,7 +17,7 @@ import (
 // Each KEYS or SCAN matches a whole page on a goroutine of its own, at a cost of the pattern's length for each byte
 // of each key. The keys here are ordinary ones.
 func TestCostlyPatternsKeepNoClientOut(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	s := besiege(t, 512, 4096, 16)
 	group, ctx := errgroup.WithContext(testContext(t))
 	group.SetLimit(256)

@@ -14,7 +14,7 @@ import (
 
 // The other two nodes serve every range, and the command has their addresses too.
 func TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := startFaulty(t, 3)
 	c.run("put", "k", "v")
 	defer c.isolate(c.Node(0))()
@@ -48,7 +48,7 @@ func TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff(t *testing.
 
 // The first two nodes in --addr reach only each other. The other three are a majority of every range.
 func TestASplitPassesOverTwoNodesThatAreCutOffTogether(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	if knownbug.Expect(t, "split-stays-with-a-cut-off-node", "the split stays with a node that is cut off") {
 		return
 	}

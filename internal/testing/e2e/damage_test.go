@@ -172,8 +172,9 @@ func (s *stocked) heals() {
 	}
 }
 
+//gate:race
 func TestTwoFlippedBitsAreHealed(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	for name, c := range map[string]struct {
 		valueBytes int
 		find       func(*stocked)
@@ -296,8 +297,9 @@ func filterOffset(t *testing.T, path string) uint64 {
 	return layout.Filter[0].Offset
 }
 
+//gate:race
 func TestOneNodeServesWhatIsSound(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	for name, c := range map[string]struct {
 		harm        func(*stocked)
 		lost        []int
@@ -388,8 +390,10 @@ func TestAStoreThatIsSetAsideShowsInStatus(t *testing.T) {
 var crampedDisk = faultinject.Room{Free: 200 << 20, Total: 8 << 30}
 
 // On a disk that is over half full, the files that are kept are in the way of the new copies.
+//
+//gate:race
 func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	for name, c := range map[string]struct{ harm, kept string }{
 		"the original of a salvage": {"store/data/MANIFEST*", "store/data.damaged-1"},
 		"a retired store":           {"store/log/*", "set-aside-1"},

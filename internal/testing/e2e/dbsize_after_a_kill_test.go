@@ -13,7 +13,7 @@ import (
 
 // One range of twelve has all the keys, so no range is an average one.
 func TestDBSizeKeepsItsBoundWhileRangesLackLeaders(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const keys, slack = 30_000, 30_000/4 + 16*13
 	c := start(t, localcluster.Options{})
 	c.run("set", "split-by-load", "false")

@@ -12,7 +12,7 @@ import (
 )
 
 func TestDBSizeLeavesOutExpiredKeysWhileTheirRangeRests(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	const lasting, brief, life = 80, 20_000, 3 * time.Second
 	c := start(t, localcluster.Options{Nodes: 1})
 	c.run("set", "split-by-load", "false")

@@ -15,7 +15,7 @@ import (
 // docs/redis.md: DBSIZE "may be off by a quarter, plus 16 keys for each range". Here each range has
 // some short counters, and is then given one value of 15 KB, which is too little to have it measured again.
 func TestDBSizeKeepsItsBoundWhenALongValueFollowsShortOnes(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const parts, shortKeys = 10, 17
 	c := start(t, localcluster.Options{})
 	split, short, long := []string{"split"}, dataset{}, dataset{}

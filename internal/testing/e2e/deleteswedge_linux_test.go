@@ -22,7 +22,7 @@ var (
 // engine could write no file, and nothing would ever be freed. A longer case that showed that too is
 // -wedge.nodes 1 -wedge.disk 2048 -wedge.key 200.
 func TestDeletingSmallValuesFromAFullDiskFreesIt(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	c := start(t, localcluster.Options{
 		Nodes: *wedgeNodes, Flags: []string{"--memory", "2GiB"}, Prepare: disksOfSize(t, *wedgeDiskMiB, []int{0, 1, 2}[:*wedgeNodes]...),
 	})

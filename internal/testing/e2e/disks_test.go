@@ -105,8 +105,10 @@ func TestASpoiledDiskRejoinsAsANewStore(t *testing.T) {
 }
 
 // The log holds all that a store has promised, so without its data it is still the same store.
+//
+//gate:race
 func TestANodeKeepsItsIDThroughTheLossOfItsData(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	for name, spoil := range map[string]func(t *testing.T, data string){
 		"no data":          func(t *testing.T, data string) { removeFiles(t, data) },
 		"no tables":        func(t *testing.T, data string) { removeFiles(t, data+"/*.sst") },

@@ -12,7 +12,7 @@ import (
 // it joins again under a new ID, which is not draining. The command must not say that it can be switched off
 // while it holds replicas.
 func TestADrainingNodeThatRetiresItsStoreStaysEmpty(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 4})
 	c.fill(10, 10)
 	n := c.Node(3)

@@ -9,7 +9,7 @@ import (
 // "A drain that would leave too few nodes is refused." The last node that another drain can use is no
 // exception, although it holds nothing yet.
 func TestADrainOfAnEmptyNodeThatLeavesTooFewIsRefused(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.run("moves", "pause")
 	added, err := c.Add(testContext(t), 1)

@@ -18,7 +18,7 @@ import (
 // TLS takes a handshake message of up to 256 KiB at any time, also from a connection that has authenticated,
 // and keeps it until it is whole.
 func TestUnfinishedTLSMessagesStayWithinMemory(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	s := besiege(t, 512, 8192, 150<<10)
 	s.checkNodes(t)
 	node := s.leaderOf("row")

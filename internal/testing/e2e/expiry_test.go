@@ -84,7 +84,7 @@ func TestExpiredKeysAreSweptAndOthersKeepTheirTime(t *testing.T) {
 
 // A node first saves a lull when it is a second long, and again no sooner than half a period later.
 func TestAQuietRangeKeepsItsTimeThroughACrash(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})
 	n, db := c.Node(0), c.dial(c.Nodes()...)
 	sent := time.Now()
@@ -114,7 +114,7 @@ func TestAQuietRangeKeepsItsTimeThroughACrash(t *testing.T) {
 
 // The entries of a verify and of an election carry no time, but a lull that was saved before them no longer fits.
 func TestAQuietRangeKeepsItsTimeThroughQuickRestarts(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})
 	n, db := c.Node(0), c.dial(c.Nodes()...)
 	sent := time.Now()

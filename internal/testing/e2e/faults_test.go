@@ -122,8 +122,9 @@ func TestGrowingAndDrainingFailNoRequest(t *testing.T) {
 	l.finishUnharmed()
 }
 
+//gate:race
 func TestUserRangesOutliveTheSystemRange(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 5})
 	split := []string{"split"}
 	for i := 1; i < 20; i++ {

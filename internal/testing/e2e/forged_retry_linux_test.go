@@ -23,7 +23,7 @@ import (
 // A client knows the keys of its own connection, and the Redis port repeats the name of an unknown command.
 // So it can choose what the node's records look like, and make one look like a request for a second ClientHello.
 func TestAClientCannotKeepTheTurnsForHandshakes(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	s := besiege(t, 512, 4096, 16)
 	password := strings.TrimSpace(s.run("certs", "password", "reader", "--role", "read-only", "--ca", s.AuthorityDir()))
 	time.Sleep(2 * time.Second)      // The node rereads its passwords.

@@ -140,7 +140,7 @@ func (f forgetful) vouchedForAndLeft() {
 
 // Only A has seen B since the copy, and A is down.
 func TestForgetfulVoterWithItsWitnessDown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.c.Kill()
 	restore := f.copyB()
@@ -156,7 +156,7 @@ func TestForgetfulVoterWithItsWitnessDown(t *testing.T) {
 
 // The same, with the copy put back over the files that are there.
 func TestForgetfulVoterRestoredInPlace(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for _, tool := range []string{"cp -a", "cp -r", "rsync -a --delete", "rsync -a --delete --inplace"} {
 		t.Run(tool, func(t *testing.T) {
 			words := strings.Fields(tool)
@@ -184,7 +184,7 @@ func TestForgetfulVoterRestoredInPlace(t *testing.T) {
 
 // The same, but A has recorded that the write committed. When it returns, its log and C's cannot be reconciled.
 func TestForgetfulVoterSplitsTheHistory(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.c.Kill()
 	restore := f.copyB()
@@ -214,7 +214,7 @@ func TestForgetfulVoterSplitsTheHistory(t *testing.T) {
 
 // B stops before its next heartbeat, so even A finds nothing wrong with the copy.
 func TestForgetfulVoterThatNoHeartbeatBetrays(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.c.Kill()
 	time.Sleep(3 * time.Second) // The system range falls quiet.
@@ -229,7 +229,7 @@ func TestForgetfulVoterThatNoHeartbeatBetrays(t *testing.T) {
 
 // A has heard a heartbeat from after the write, but is killed before it saves that.
 func TestForgetfulVoterWhoseWitnessRestarted(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.c.Kill()
 	time.Sleep(3 * time.Second)
@@ -254,7 +254,7 @@ func TestForgetfulVoterWhoseWitnessRestarted(t *testing.T) {
 
 // A has saved its sighting of B. But the copy restarts 33 times before it meets A.
 func TestForgetfulVoterThatOutbootsItsWitness(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.c.Kill()
 	restore := f.copyB()
@@ -272,7 +272,7 @@ func TestForgetfulVoterThatOutbootsItsWitness(t *testing.T) {
 
 // D has taken C's place since the copy. It has the write, has seen B, and is up and can be reached throughout.
 func TestForgetfulVoterWhoseWitnessJoinedAfterTheCopy(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{Peak: 4})
 	gone := f.c.ID()
 	f.c.Kill()
@@ -295,7 +295,7 @@ func TestForgetfulVoterWhoseWitnessJoinedAfterTheCopy(t *testing.T) {
 
 // B and its clone both run, on the two sides of a partition, which pauses stand in for.
 func TestForgetfulVoterIsALiveClone(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{Peak: 4, Prepare: func(n *localcluster.Node) error {
 		if n.Index < 3 {
 			return nil
@@ -319,7 +319,7 @@ func TestForgetfulVoterIsALiveClone(t *testing.T) {
 // One fault, and A and C stay up: B is a moment older than its last acknowledgement. Its leader
 // then tells it that an entry has committed which it does not have.
 func TestForgetfulVoterUnderItsOldLeaderDoesNotPanic(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	time.Sleep(3 * time.Second)
 	restore := f.copyB()
@@ -404,7 +404,7 @@ func (f forgetful) rotK() {
 
 // No copy is involved: B loses power just after its acknowledgement, and one byte of the entry goes bad.
 func TestForgetfulVoterWhoseLastBatchRots(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	disk := f.moveBToLoopDisk()
 	f.c.Kill()
@@ -422,7 +422,7 @@ func TestForgetfulVoterWhoseLastBatchRots(t *testing.T) {
 
 // The same, while A and C stay up.
 func TestForgetfulVoterWhoseLastBatchRotsDoesNotPanic(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	disk := f.moveBToLoopDisk()
 	for f.leaderOf("k") == f.b { // A node that stops hands its ranges over.
@@ -441,7 +441,7 @@ func TestForgetfulVoterWhoseLastBatchRotsDoesNotPanic(t *testing.T) {
 // A copy of the disk's blocks is what a power cut at that moment would have left. No fix can pass both
 // this test and TestForgetfulControlPowerCutWithOneNodeDown.
 func TestForgetfulVoterFromABlockSnapshot(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	if knownbug.Expect(t, "copy-of-blocks-votes", "STALE: without A|LOST: |DOWN: |NOT HEALED: ") {
 		return
 	}
@@ -482,7 +482,7 @@ func (f forgetful) servesNew() {
 
 // Two disks are old, which is more than is promised. The third node remembers both.
 func TestForgetfulControlTwoOldDisksAndAWitness(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	restoreB := f.copyB()
 	restoreC := forgetful{cluster: f.cluster, b: f.c}.copyB()
@@ -498,7 +498,7 @@ func TestForgetfulControlTwoOldDisksAndAWitness(t *testing.T) {
 }
 
 func TestForgetfulControlKillWithOneNodeDown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.c.Kill()
 	f.put("k", "new")
@@ -510,7 +510,7 @@ func TestForgetfulControlKillWithOneNodeDown(t *testing.T) {
 
 // B's directory has also been moved to a new disk, some time before.
 func TestForgetfulControlPowerCutWithOneNodeDown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	id := f.b.ID()
 	disk := f.moveBToLoopDisk()
@@ -528,7 +528,7 @@ func TestForgetfulControlPowerCutWithOneNodeDown(t *testing.T) {
 }
 
 func TestForgetfulControlEachDirectoryMovedUnderLoad(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	l := c.load()
 	for _, n := range c.Nodes() {
@@ -547,7 +547,7 @@ func TestForgetfulControlEachDirectoryMovedUnderLoad(t *testing.T) {
 }
 
 func TestForgetfulControlAllDirectoriesMoved(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.run("split", "a", "b", "c", "l", "m", "n")
 	f.c.Kill()

@@ -20,7 +20,7 @@ import (
 // A client's machine is paused, with its clock, while an increment is in flight. The answer is lost,
 // and the connection times out. The client may report the outcome as unknown, but must not repeat it.
 func TestAWriteOfAFrozenClientAppliesOnce(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	cable := newFrozenCable(t)
 	c := start(t, localcluster.Options{Nodes: 1, Prepare: cable.prepare})
 	program := exec.Command(buildFrozen(t, "./testdata/frozenclient"), cable.Addr().String())
@@ -53,7 +53,7 @@ func TestAWriteOfAFrozenClientAppliesOnce(t *testing.T) {
 
 // The same for a node's Redis port. Its own node has stood still with it, and so is no witness, and the leader has died.
 func TestAWriteThroughAFrozenNodeAppliesOnce(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const counters = 20
 	cable, frozen := newFrozenCable(t), buildFrozen(t, "../../../cmd/drover")
 	c := start(t, localcluster.Options{Nodes: 3, Prepare: func(n *localcluster.Node) error {

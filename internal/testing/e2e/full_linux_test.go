@@ -253,7 +253,7 @@ func TestANodeDeepInItsReserveFreesWhatIsDeleted(t *testing.T) {
 
 // Storage writes no file there, so the stop of the dead replicas cannot become durable.
 func TestRecoverSaysThatASurvivorIsDeepInItsReserve(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Prepare: smallDisks(t, 0)})
 	n, lost := c.Node(0), lostFlag(c.Node(1).ID(), c.Node(2).ID())
 	c.sound()

@@ -12,7 +12,7 @@ import (
 // One node's disk is full, and then the leader fails. The other two are a majority, so they must
 // take reads and deletes, whether the leader has died or only its disk has stopped.
 func TestAFullDiskTakesReadsAndDeletesWhileAnotherHasStalled(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for name, fail := range map[string]func(*faultyCluster, *localcluster.Node){
 		"killed":  func(_ *faultyCluster, n *localcluster.Node) { n.Kill() },
 		"stalled": func(c *faultyCluster, n *localcluster.Node) { c.stopDisk(n) },
@@ -47,7 +47,7 @@ func TestAFullDiskTakesReadsAndDeletesWhileAnotherHasStalled(t *testing.T) {
 // One follower's disk is full, and the leader's appends are lost. The leader is a sound follower,
 // so the range takes writes again once the third node leads.
 func TestALeaderWhoseAppendsAreLostMakesWayBesideAFullDisk(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := startFaulty(t, 3)
 	c.run("put", "k", "v")
 	c.wait("--even")

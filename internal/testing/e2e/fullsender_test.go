@@ -14,7 +14,7 @@ import (
 // One node is getting its replicas by paced snapshots when the disk of a node that sends them fills. The
 // ranges now have no majority with room without those snapshots, which must therefore ignore the pace.
 func TestSnapshotsFromAFullDiskAreNotPacedWhileWritesWaitForThem(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const parts = 6
 	c := startFaulty(t, 3)
 	c.run("set", "move-rate", "1MB")

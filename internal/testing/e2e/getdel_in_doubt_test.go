@@ -13,7 +13,7 @@ import (
 
 // The leader is paused amid GETDELs, and the node that must help to replace it gets no CPU until their time is up.
 func TestAGetDelWhoseLeaderIsPausedLosesNoValue(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	if knownbug.Expect(t, "getdel-in-doubt-loses-its-value", "values are gone, and nobody got them") {
 		return
 	}

@@ -81,8 +81,10 @@ func awaitOutput(t *testing.T, at *localcluster.Node, want string, args ...strin
 }
 
 // The sick node goes on reporting to the planner, and no client writes anything.
+//
+//gate:race
 func TestANodeThatReportsButCannotReplicateIsReplaced(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	for reason, sicken := range map[string]func(*faultyCluster, *localcluster.Node) func(){
 		"disk stalled": (*faultyCluster).stopDisk,
 		"unreachable":  (*faultyCluster).blockPort,

@@ -70,8 +70,10 @@ func TestTheLastNodeSaysWhatItKnows(t *testing.T) {
 }
 
 // The node is paused throughout its removal, so it returns with all its replicas and an old member list.
+//
+//gate:race
 func TestAForgottenNodeStaysOut(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	t.Run("it wakes as a leader", func(t *testing.T) { wantAForgottenNodeToStayOut(t, (*localcluster.Node).Resume) })
 	t.Run("it restarts", func(t *testing.T) {
 		wantAForgottenNodeToStayOut(t, func(n *localcluster.Node) { n.Kill(); check(t, n.Start()) })

@@ -12,7 +12,7 @@ import (
 // A node whose identity.json is damaged still has its cluster's roster.json and all its data. It tells the
 // operator to run `drover init`. That must be refused: `drover recover` never uses the files of another cluster.
 func TestInitIsRefusedOnANodeThatHasAClustersFiles(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})
 	n := c.Node(0)
 	c.run("put", "k", "v")
@@ -41,7 +41,7 @@ func TestInitIsRefusedOnANodeThatHasAClustersFiles(t *testing.T) {
 
 // A wiped node cannot tell a cluster that is down from machines that have not been set up yet.
 func TestInitNamesTheListedNodesThatDoNotAnswer(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.Kill()
 	n := c.Node(0)

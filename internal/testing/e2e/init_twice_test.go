@@ -33,7 +33,7 @@ func (c cluster) startEmpty(nodes ...*localcluster.Node) {
 
 // The first node founds a cluster before the others are up, and is down when they start.
 func TestInitIsRefusedWhileTheFirstListedNodeIsDown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.Kill()
 	first, others := c.Node(0), c.others(c.Node(0))
@@ -55,7 +55,7 @@ func TestInitIsRefusedWhileTheFirstListedNodeIsDown(t *testing.T) {
 
 // This node sees what it saw when it founded the first cluster, if the others were not up then.
 func TestInitIsRefusedOnAWipedFirstNodeWhileItsClusterIsDown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	if knownbug.Expect(t, "init-founds-a-second-cluster", "init has made a second cluster") {
 		return
 	}
@@ -69,7 +69,7 @@ func TestInitIsRefusedOnAWipedFirstNodeWhileItsClusterIsDown(t *testing.T) {
 
 // The old node could not join the new cluster, and so would never know of it.
 func TestInitIsRefusedBesideAnOlderNode(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	u := startUpgrade(t, 3)
 	u.Kill()
 	old, n := u.Node(0), u.Node(1)
@@ -94,7 +94,7 @@ func TestInitIsRefusedBesideAnOlderNode(t *testing.T) {
 
 // The first node goes down as soon as there is a cluster, and is the only one that is up when init is run again.
 func TestInitOnAnotherNodeIsKnownToTheFirst(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.Kill()
 	first, second := c.Node(0), c.Node(1)

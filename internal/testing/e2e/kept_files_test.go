@@ -17,7 +17,7 @@ import (
 // A range moves to a node while another voter is away. After a restart only that voter tells of the
 // range, and so nobody knows that the new voter's files, which are set aside, hold its last good copy.
 func TestKeptFilesStayWhileARangeThatMayBeInThemIsDown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := startFaulty(t, 3)
 	c.run("moves", "pause")
 	added, err := c.Add(testContext(t), 3)

@@ -10,7 +10,7 @@ import (
 // The member list is one value of the system range, and nothing keeps it under the limit for a value. Beyond
 // that no snapshot of the system range is accepted, so it can be neither drained nor repaired.
 func TestALongSettingDoesNotPinTheSystemRange(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 4})
 	admin := c.Admin()
 	defer admin.Close()

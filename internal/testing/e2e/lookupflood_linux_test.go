@@ -19,7 +19,7 @@ var lookupFloodOfGets = flag.Bool("lookup-flood-of-gets", false, "for comparison
 // If each lookup got a goroutine, the event loop would wait for a processor behind all of them.
 // Here read-only clients, within the limit on connections, send nothing but lookups and read every answer.
 func TestAFloodOfLookupsSilencesNoRange(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	const (
 		memoryMiB   = 512
 		connections = 900 // For each node, which allows 1,024.

@@ -10,7 +10,7 @@ import (
 
 // Of the two other nodes, one runs 0.1.0, which reads only the end of a history.
 func TestANodeTellsAllItsUnseenBootsToThoseThatCanReadThem(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const unseen = 4000
 	u := startUpgrade(t, 3)
 	busy, witness, old := u.Node(0), u.Node(1), u.Node(2)

@@ -17,7 +17,7 @@ import (
 
 // A read in the log takes 20 bytes, and leaves its session 256 to keep. This client uses each session for one chain only.
 func TestAbandonedSessionsStayWithinMemory(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	const memoryMiB = 128
 	for _, links := range []uint64{wire.MaxChain, 1} {
 		t.Run(fmt.Sprint("chains of ", links), func(t *testing.T) {

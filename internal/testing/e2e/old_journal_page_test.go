@@ -16,7 +16,7 @@ import (
 // The pages of the first run's journal were folded and deleted by the second, so no replica needs them.
 // Each case flips one bit, at another place in their table.
 func TestABadPageOfAnEarlierJournalCostsOneNodeNoKey(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const places = 12
 	for place := range places {
 		t.Run(fmt.Sprint(place), func(t *testing.T) { rotEarlierJournal(t, float64(place)/places) })

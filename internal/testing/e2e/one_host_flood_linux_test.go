@@ -18,7 +18,7 @@ var silentFlood = flag.Int("silent-flood", 4000, "how many connections TestASile
 // When every place is taken by a young guest, the port stops accepting, for all hosts and for peers. Here one host
 // only opens TCP connections, fewer than the kernel queues.
 func TestASilentFloodFromOneHostKeepsNoOtherOut(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	s := besiege(t, 128, 4096, 16)
 	node := s.leaderOf("row")
 	probes := s.probes(t, node, s.others(node)[0])
@@ -56,7 +56,7 @@ func TestASilentFloodFromOneHostKeepsNoOtherOut(t *testing.T) {
 
 // This is the long form of TestNoClientExhaustsANode, for one abuse on the smallest node.
 func TestAFloodOfHandshakesFailsNoClientOfItsHost(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	if knownbug.Expect(t, "flood-from-a-shared-host", "were not all served|were locked out") {
 		return
 	}
@@ -66,7 +66,7 @@ func TestAFloodOfHandshakesFailsNoClientOfItsHost(t *testing.T) {
 
 // This is the long form for another abuse.
 func TestUnreadRedisGetsFailNoSmallCommand(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	if knownbug.Expect(t, "flood-from-a-shared-host", "were not all served|were locked out") {
 		return
 	}

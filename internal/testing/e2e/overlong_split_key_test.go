@@ -16,7 +16,7 @@ import (
 // split-by-load like any other, so a client that may only read can have a range begin at one. Whatever
 // the cluster makes of that, its backups must still restore.
 func TestAReadOnlyClientCannotMakeBackupsUnrestorable(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	s := secured{start(t, localcluster.Options{TLS: true}), nil}
 	s.run("certs", "client", "reader", "--role", "read-only", "--ca", s.AuthorityDir())
 	s.run("put", "precious", "kept")

@@ -43,7 +43,7 @@ func grownWhileAway(t *testing.T) (c cluster, away *localcluster.Node, old, adde
 
 // The node that is asked has been drained meanwhile, has only just started, and may have to retire its store.
 func TestRecoverThroughANodeThatHasJustComeBackKeepsTheLatestWrites(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	t.Parallel()
 	for name, spoil := range map[string]string{"intact": "nothing", "retired": filepath.Join("store", "log")} {
 		t.Run(name, func(t *testing.T) {
@@ -72,7 +72,7 @@ func TestRecoverThroughANodeThatHasJustComeBackKeepsTheLatestWrites(t *testing.T
 }
 
 func TestRecoverAsksEveryAddressThatItIsGiven(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c, away, lost, added := grownWhileAway(t)
 	named, ids := lostFlag(lost[0].ID(), lost[1].ID()), []string{added[0].ID().String(), added[1].ID().String()}
 	for _, n := range lost {
@@ -98,7 +98,7 @@ func TestRecoverAsksEveryAddressThatItIsGiven(t *testing.T) {
 
 // The first node of a cluster needs no --join list.
 func TestARetiredStoreRejoinsWithoutAJoinList(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	n := c.Node(0)
 	id := n.ID()
@@ -134,7 +134,7 @@ func (c cluster) restartAway(n *localcluster.Node) {
 
 // The newer nodes have only their kept files. They run no store, and so take no part in gossip.
 func TestRecoverFindsNewerNodesThatHaveRetiredTheirStores(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c, away, lost, added := grownWhileAway(t)
 	named := lostFlag(lost[0].ID(), lost[1].ID())
 	for _, n := range lost {
@@ -153,7 +153,7 @@ func TestRecoverFindsNewerNodesThatHaveRetiredTheirStores(t *testing.T) {
 
 // The node that is asked has never heard of the newer ones, which are down. The operator's --addr has them.
 func TestRecoverIsRefusedWhileAGivenAddressIsSilentAndUnknown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c, away, lost, added := grownWhileAway(t)
 	named := lostFlag(lost[0].ID(), lost[1].ID())
 	c.Kill()
@@ -170,7 +170,7 @@ func TestRecoverIsRefusedWhileAGivenAddressIsSilentAndUnknown(t *testing.T) {
 
 // The node that is asked has come back at another address. Neither it nor the command knows of the newer ones.
 func TestRecoverFindsASurvivorOfWhichNobodyTellsIt(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	if knownbug.Expect(t, "recover-cannot-find-an-unknown-survivor", "a running node had a later value") {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 //
 // The request races with the old planner's learning that it was deposed, so this may pass by luck.
 func TestAPlannerThatWasPausedDoesNotCallASickClusterHealthy(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 5})
 	c.fill(1, 1)
 	c.run("moves", "pause")

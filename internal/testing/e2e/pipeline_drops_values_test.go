@@ -66,7 +66,7 @@ func pipelineErrors(t *testing.T, n *localcluster.Node, format string) map[strin
 
 // A GETDEL whose reply is thrown away has destroyed its value.
 func TestAPipelineOfGetDelReturnsEveryValue(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	c := startWithLongValues(t)
 	for _, n := range c.Nodes() {
 		errs := pipelineErrors(t, n, "GETDEL job%d\r\n")
@@ -79,7 +79,7 @@ func TestAPipelineOfGetDelReturnsEveryValue(t *testing.T) {
 
 // "A deep pipeline is read more slowly, and is never refused for its depth."
 func TestAPipelineOfWritesAndReadsOfLongValuesIsNotRefused(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	c := startWithLongValues(t)
 	for _, n := range c.Nodes() {
 		if errs := pipelineErrors(t, n, "SETNX job%[1]d new\r\nGET job%[1]d\r\n"); len(errs) > 0 {
@@ -90,7 +90,7 @@ func TestAPipelineOfWritesAndReadsOfLongValuesIsNotRefused(t *testing.T) {
 
 // The values are several times what a node of this size has for its clients.
 func TestASmallNodeDestroysNoValueThatItCannotReturn(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	c := start(t, localcluster.Options{Nodes: 1, Flags: []string{"--memory", "256MiB"}})
 	for _, connections := range []int{1, 10, pipelinedValues} {
 		c.putLongValues()
@@ -131,7 +131,7 @@ func TestASmallNodeDestroysNoValueThatItCannotReturn(t *testing.T) {
 
 // The value is too long for the write's session to keep, and its first answer is lost.
 func TestARetryGetsTheValueThatItsWriteDestroyed(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	cable := newFrozenCable(t)
 	c := start(t, localcluster.Options{Nodes: 1, Prepare: cable.prepare})
 	value := strings.Repeat("v", 10*wire.MaxKeptValueBytes)
@@ -151,7 +151,7 @@ func TestARetryGetsTheValueThatItsWriteDestroyed(t *testing.T) {
 
 // Each GETSET gets the value of one other, so none may be missing, however they come between each other's steps.
 func TestGetSetsOfOneLongValueAllSucceed(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const clientsPerNode, rounds = 4, 40
 	c := start(t, localcluster.Options{})
 	padding := strings.Repeat(".", 4*wire.MaxKeptValueBytes)

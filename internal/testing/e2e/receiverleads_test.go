@@ -16,7 +16,7 @@ import (
 // the parts. The split then gives it those replicas after all. They vote and can be elected, but apply nothing
 // while their snapshots are on the way. Then the parts' leader is slow for a few seconds.
 func TestAReplicaThatAwaitsASnapshotDoesNotSilenceItsRange(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const parts = 6
 	c := startFaulty(t, 3)
 	c.run("set", "move-rate", "1MB")

@@ -12,7 +12,7 @@ import (
 
 // The crash leaves a write only in the log, of which another part is then lost. That retires the store.
 func TestRecoverReplaysWhatIsLeftOfADamagedLog(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for name, pattern := range map[string]string{"records": "*.seg", "mark": "MARK"} {
 		t.Run(name, func(t *testing.T) {
 			s := stock(t, 1, smallValues)
@@ -51,7 +51,7 @@ func TestRecoverReplaysWhatIsLeftOfADamagedLog(t *testing.T) {
 
 // Without the parity nothing can bring that write back, so the range waits for the operator.
 func TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	s := stock(t, 1, smallValues)
 	n := s.Node(0)
 	s.resume()
@@ -67,7 +67,7 @@ func TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry(t *testing.T) {
 }
 
 func TestABadSectorOfTheLogCostsALoneNodeNothing(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})
 	n := c.Node(0)
 	id := n.ID()

@@ -14,7 +14,7 @@ import (
 // A drained node still runs when three others are lost. The operator has been told that it can be switched off,
 // and `drover status` goes on listing it as removed. So a recovery must not make any range depend on it.
 func TestRecoverPutsNoRangeOnARemovedNode(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 4})
 	removed := c.ByID(1)
 	eventually(t, func() error {

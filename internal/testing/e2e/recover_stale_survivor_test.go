@@ -17,7 +17,7 @@ import (
 // run with the usual --addr list, of which only the node that was down answers. That node has never heard of the
 // two new ones, which are up, can reach it, and hold every acknowledged write.
 func TestRecoverFindsTheSurvivorsThatJoinedWhileItsNodeWasDown(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	first := strings.Join(c.Addrs(), ",")
 	away, lost := c.Node(2), c.Nodes()[:2]

@@ -116,8 +116,9 @@ func (c cluster) systemNodes(n int) (nodes []*localcluster.Node, ids []ranges.No
 	return nodes, ids
 }
 
+//gate:race
 func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	s := stock(t, 5, smallValues)
 	s.resume()
 	s.wait()
@@ -186,8 +187,9 @@ func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
 	s.prints("nothing to recover", "recover", lostFlag(ids...), "--yes")
 }
 
+//gate:race
 func TestRecoverGoesOnAfterAnInterruption(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	s := stock(t, 3, smallValues)
 	survivor, lost := s.Node(0), s.others(s.Node(0))
 	s.wipeAndStart(lost...)
@@ -240,8 +242,9 @@ func (s *stocked) readsOutside(report api.Recovery) (given int) {
 	return given
 }
 
+//gate:race
 func TestRecoverKeepsWhatCanBeReadOfTheOnlyCopy(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	for name, valueBytes := range map[string]int{"table": smallValues, "blob": largeValues} {
 		t.Run(name, func(t *testing.T) {
 			s := stock(t, 1, valueBytes)
@@ -299,8 +302,10 @@ func TestRecoverJoinsCopiesThatAreDamagedInDifferentPlaces(t *testing.T) {
 
 // A store whose log or identity is gone retires, and cannot join again without the system range.
 // Here what is left of it has the only copy of a write.
+//
+//gate:race
 func TestRecoverReadsStoresThatAreSetAside(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	for left, gone := range map[string]string{"data": "log", "log": "data"} {
 		t.Run("only the "+left, func(t *testing.T) {
 			s := stock(t, 3, smallValues)
@@ -374,8 +379,9 @@ func TestRecoverRefusesWhenNothingIsLeft(t *testing.T) {
 	s.refuses("nothing to recover from", "recover", lostFlag(s.ids[0]), "--allow-empty", "--yes")
 }
 
+//gate:race
 func TestRecoverFinishesAnUpgrade(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	u := startUpgrade(t, 3)
 	u.run("put", "key", "value")
 	u.run("verify")
@@ -440,8 +446,9 @@ func TestRecoverReplaysTheLogAndKeepsTimesToLive(t *testing.T) {
 	})
 }
 
+//gate:race
 func TestRecoverWaitsForADiskThatTurnsUp(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 4, TLS: true})
 	c.run("moves", "pause")
 	c.run("split", "m")
@@ -476,7 +483,7 @@ func TestRecoverWaitsForADiskThatTurnsUp(t *testing.T) {
 }
 
 func TestStoresThatWereNamedAsLostTakeNoWrite(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	if knownbug.Expect(t, "lost-stores-go-on-serving", "confirmed a write that the recovered cluster lacks") {
 		return
 	}

@@ -24,7 +24,7 @@ var (
 // connections whose key queues never run empty keep the node's Redis port to themselves. The busy client
 // here is well behaved: it reads every reply.
 func TestHotRedisPipelinesStarveNoOtherClient(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	s := besiege(t, 512, 4096, 16)
 	node, cfg := s.leaderOf("counter"), s.as(t, "read-write")
 	modest := redis.NewClient(&redis.Options{Addr: node.RESP, TLSConfig: s.as(t, "admin"), MaxRetries: -1, ReadTimeout: 10 * time.Second})

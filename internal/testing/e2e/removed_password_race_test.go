@@ -14,7 +14,7 @@ import (
 // A node rereads its passwords only when one is needed. So on a quiet node, commands that arrive
 // together find another caller doing so, and passwords that were read long ago.
 func TestARemovedPasswordFailsForAllWhoComeTogether(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	s := secured{start(t, localcluster.Options{TLS: true, Nodes: 1}), nil}
 	for round := range 5 {
 		password := strings.TrimSpace(s.run("certs", "password", "leaver", "--role", "read-write", "--ca", s.AuthorityDir()))

@@ -18,7 +18,7 @@ import (
 
 // The network has held up the first try of a restore's first call, which arrives after the restore has returned.
 func TestALateClaimDoesNotReviveARestore(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	url := "file://" + t.TempDir()
 	source := start(t, localcluster.Options{Nodes: 1})
 	source.run("put", "a", "from the backup")

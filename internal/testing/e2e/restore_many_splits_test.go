@@ -13,7 +13,7 @@ import (
 // A restore sends the first keys of all ranges in one request, which a node refuses if it is over 1/64 of
 // its --memory, or over 64 MiB. The same command then fails in the same way for ever.
 func TestABackupWithLongRangeBoundariesRestoresIntoASmallNode(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	source := start(t, localcluster.Options{Nodes: 1})
 	var keys []string
 	for i := range 1500 {

@@ -27,7 +27,7 @@ func (d backupDir) Write(_ context.Context, name string, content []byte) error {
 
 // Backups exist that list a split which is longer than any key, or a part whose spans take megabytes of JSON.
 func TestABackupWithBoundsThatAreNoLongerWrittenRestores(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	t.Parallel()
 	for name, edit := range map[string]func(*archive.Manifest){
 		"a long split": func(m *archive.Manifest) {

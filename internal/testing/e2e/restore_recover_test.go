@@ -112,7 +112,7 @@ func (c cluster) recoverFrom(nodes []*localcluster.Node) {
 }
 
 func TestARecoveryDoesNotReviveARestoreThatHasEnded(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	h := holdRestore(t)
 	h.system[0].Kill()
 	h.release[0]()
@@ -137,7 +137,7 @@ func TestARecoveryDoesNotReviveARestoreThatHasEnded(t *testing.T) {
 
 // No survivor can tell this from a restore whose end only the lost nodes have seen.
 func TestARestoreDoesNotGoOnOnceTheSystemRangeIsRebuilt(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	h := holdRestore(t)
 	want := dataset{"a": "from a client"}
 	h.store(want)
@@ -160,7 +160,7 @@ func TestARestoreDoesNotGoOnOnceTheSystemRangeIsRebuilt(t *testing.T) {
 
 // Only the lost nodes have seen the restore end, so only the operator can tell.
 func TestADoubtAboutARestoreCanBeDismissed(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	h := holdRestore(t)
 	h.refuses("beyond doubt", "restore", "--dismiss")
 	want := dataset{"a": "from a client"}
@@ -193,7 +193,7 @@ func TestADoubtAboutARestoreCanBeDismissed(t *testing.T) {
 
 // The recovery rolls back a part that the record has as loaded, and leaves the system range alone.
 func TestARestoreLoadsAgainWhatARecoveryHasLost(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	h := holdRestore(t)
 	h.own[0].Kill()
 	h.release[0]()

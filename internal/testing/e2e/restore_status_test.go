@@ -64,17 +64,17 @@ func statusOfRestoreWithout(t *testing.T, down int) {
 }
 
 func TestStatusShowsAnUnfinishedRestoreWithoutAPlanner(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	statusOfRestoreWithout(t, 2)
 }
 
 func TestStatusShowsAnUnfinishedRestoreWithoutTheSystemRangesNodes(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	statusOfRestoreWithout(t, 3)
 }
 
 func TestStatusShowsNoFinishedRestoreWithoutTheSystemRangesNodes(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	server := s3test.Start(t)
 	source := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
 	source.run("put", "k", "v")

@@ -12,7 +12,7 @@ import (
 // The operator runs a restore again that seems to be stuck. The second command finds the cluster empty, and checks
 // the backup. Meanwhile the first writes some keys, and is interrupted. The restore must still be resumable.
 func TestASecondRestoreDoesNotDeleteTheRecordOfTheFirst(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	server := s3test.Start(t)
 	source := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
 	want := dataset{}

@@ -34,7 +34,7 @@ func recoverOnlyNode(t *testing.T, spoil func(*localcluster.Node)) (cluster, err
 }
 
 func TestARetiredStoreIsRecoveredDespiteItsRoster(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for name, spoil := range map[string]func(*testing.T, *localcluster.Node){
 		"no log, and a bad bit": func(t *testing.T, n *localcluster.Node) {
 			check(t, os.RemoveAll(filepath.Join(n.Dir, "store", "log")))
@@ -54,7 +54,7 @@ func TestARetiredStoreIsRecoveredDespiteItsRoster(t *testing.T) {
 }
 
 func TestARetiredStoreIsRecoveredWithoutAnyRoster(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c, err := recoverOnlyNode(t, func(n *localcluster.Node) {
 		for _, name := range []string{filepath.Join("store", "log"), "roster.json", "roster-copy.json"} {
 			check(t, os.RemoveAll(filepath.Join(n.Dir, name)))
@@ -68,7 +68,7 @@ func TestARetiredStoreIsRecoveredWithoutAnyRoster(t *testing.T) {
 
 // Only the kept store says whose the directory was. After the kill its list may be only in its log.
 func TestAStoreIsRecoveredWithoutItsIdentityOrAnyRoster(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})
 	n := c.Node(0)
 	c.run("put", "k", "v")
@@ -91,7 +91,7 @@ func TestAStoreIsRecoveredWithoutItsIdentityOrAnyRoster(t *testing.T) {
 
 // The kept list is from before the others joined. Only the node's sightings still tell of them.
 func TestAnOldKeptListDoesNotHideTheNodesThatWereSeen(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1, Peak: 3})
 	n, ctx := c.Node(0), testContext(t)
 	c.run("put", "k", "v")

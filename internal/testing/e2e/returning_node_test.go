@@ -13,7 +13,7 @@ import (
 // A node is down while its two peers are replaced by new machines. It returns with its directory, its address
 // and its flags as they were, and the new nodes can reach it. It is a voter of every range, and must count as one.
 func TestANodeThatWasDownWhileItsPeersWereReplacedComesBack(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.run("put", "k", "v")
 	join, away, old := strings.Join(c.Addrs(), ","), c.Node(2), c.Nodes()[:2]

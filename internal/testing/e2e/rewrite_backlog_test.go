@@ -20,7 +20,7 @@ import (
 // some Redis clients send pipelines of them for a few seconds, and hang up. "A range with a majority
 // answers within 5 s", and "overload costs time, or a refusal that is safe to retry".
 func TestARangeAnswersAfterPipelinesOfExpireOnLongValues(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	const keys, connections, depth, loadFor = 50, 12, 1000, 8 * time.Second
 	c := start(t, localcluster.Options{Flags: []string{"--memory", "1GiB"}})
 	db, value := c.dial(c.Nodes()...), make([]byte, client.MaxValueBytes)

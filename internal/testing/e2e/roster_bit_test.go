@@ -28,7 +28,7 @@ func flipInRoster(t *testing.T, n *localcluster.Node, after string, bit byte) {
 
 // roster.json is only a copy, so one bad bit in it must not keep a node from running.
 func TestABadBitInTheRosterDoesNotStopANode(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for name, after := range map[string]string{"forgotten": `,"member`, "too old": `"cluster_version":"0.`} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, localcluster.Options{})
@@ -49,7 +49,7 @@ func TestABadBitInTheRosterDoesNotStopANode(t *testing.T) {
 // One bad bit raises the version in one node's roster.json. Its peers take that list from it while there is no
 // planner. From then on no node takes any list from a planner.
 func TestABadBitInOneRosterDoesNotSpread(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.fill(1, 1)
 	bad := c.Node(1)
@@ -80,7 +80,7 @@ func TestABadBitInOneRosterDoesNotSpread(t *testing.T) {
 
 // A node that has lost both copies of its list is given another, also when all nodes start at once.
 func TestANodeWithoutAnyRosterIsGivenOne(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.run("put", "k", "v")
 	c.Kill()

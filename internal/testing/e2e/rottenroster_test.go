@@ -30,7 +30,7 @@ func (c cluster) rotRoster(n *localcluster.Node, before string, bit byte) {
 }
 
 func TestAFlippedBitInTheRosterDoesNotStopTheNodeForGood(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for name, before := range map[string]string{"the name of the members": `"member`, "the cluster's version": `"cluster_version":"0.`} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, localcluster.Options{})
@@ -53,7 +53,7 @@ func TestAFlippedBitInTheRosterDoesNotStopTheNodeForGood(t *testing.T) {
 }
 
 func TestAFlippedBitInOneRosterDoesNotSpread(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.wait()
 	versionOn := func(n *localcluster.Node) uint64 {

@@ -13,7 +13,7 @@ import (
 // One bit flips under a running node that has the damaged structure in memory. Every key still
 // reads afterwards. It must still read once the scrub has found the bit.
 func TestTheScrubDoesNotCostOneNodeAllItsKeys(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for name, harm := range map[string]func(*stocked){
 		"manifest": func(s *stocked) {
 			paths, _ := filepath.Glob(filepath.Join(s.Node(0).Dir, "store/data/MANIFEST-??????"))
@@ -62,7 +62,7 @@ func TestTheScrubDoesNotCostOneNodeAllItsKeys(t *testing.T) {
 }
 
 func TestOneBitOfAStoppedNodesManifestOrJournalCostsNoKey(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	for name, harm := range map[string]func(*stocked){
 		"manifest": func(s *stocked) { s.flip(s.Node(0), "MANIFEST-??????", []byte("again")) }, // The first key of the journal's table.
 		"journal":  func(s *stocked) { s.flip(s.Node(0), "*.sst", []byte("journal")) },

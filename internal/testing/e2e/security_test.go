@@ -58,7 +58,7 @@ func TestSecurity(t *testing.T) {
 }
 
 func TestAConnectionEndsWithItsCertificate(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	s := secured{cluster: start(t, localcluster.Options{Nodes: 1, TLS: true})}
 	ca, err := certs.OpenAuthority(s.AuthorityDir())
 	check(t, err)
@@ -83,7 +83,7 @@ func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 }
 
 func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	s := secured{cluster: start(t, localcluster.Options{Nodes: 1, TLS: true})}
 	ca, err := certs.OpenAuthority(s.AuthorityDir())
 	check(t, err)

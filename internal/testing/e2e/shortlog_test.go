@@ -13,7 +13,7 @@ import (
 // had reported that entry yet. Its leader then tells it that the entry has committed. It must
 // not crash on that: it must either catch up, or retire its store and rejoin as a new one.
 func TestAFollowerWithAShortenedLogDoesNotCrashAtEveryStart(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	const value = "the last write before the power fails"
 	// Each case is called before the write, and returns what to do once the follower is down.
 	for name, prepare := range map[string]func(*testing.T, *localcluster.Node) func(){

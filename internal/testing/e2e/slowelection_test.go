@@ -15,7 +15,7 @@ import (
 // Two nodes of three have slow disks, though not so slow that they count as stalled, and the third fails.
 // The two are a majority of every range, so each range must take a write within 5 s.
 func TestTwoSlowDisksElectALeaderInTime(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	loseAppends := func(c *faultyCluster, n *localcluster.Node) { c.proxies[n.Index].LoseAppends(true) }
 	kill := func(_ *faultyCluster, n *localcluster.Node) { n.Kill() }
 	for _, tc := range []struct {

@@ -15,7 +15,7 @@ import (
 // a zero byte. A busy range splits at one of its requests' keys, and a backup lists where the ranges
 // begin. Whatever those starts are, the backup must restore.
 func TestABackupRestoresAfterALoadSplitAmongTheLongestKeys(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	want := dataset{}
 	var starts [][]byte

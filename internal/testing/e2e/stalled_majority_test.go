@@ -17,7 +17,7 @@ import (
 
 // The planner is one of the two nodes whose disks stop, so the status is made without a planner.
 func TestTwoStalledDisksAreRefusedAndNamedWithoutAPlanner(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := startFaulty(t, 3)
 	c.run("put", "k", "before")
 	c.wait("--even")

@@ -27,7 +27,7 @@ var strangers = flag.Int("strangers", 200, "how many connections without credent
 //
 // The control sends as many bytes on as many connections, in certificates that name no candidate.
 func TestStrangersCertificatesDoNotStarveACluster(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	for _, issuer := range []string{"control", "candidate"} {
 		t.Run(issuer, func(t *testing.T) {
 			s := besiege(t, 512, 4096, 16)

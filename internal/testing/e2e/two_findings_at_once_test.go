@@ -21,7 +21,7 @@ var twoFindingsDelay = flag.Duration("two-findings-read-delay", 10*time.Millisec
 // Two nodes each have one bad bit, in different ranges. A third range has three sound replicas, and
 // must go on answering while `drover verify` finds the bits. The disks read as slowly as hard disks do.
 func TestVerifyTakesNoSoundRangeDown(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	const fillers, valueBytes = 200_000, 400
 	s := &stocked{cluster: start(t, localcluster.Options{Nodes: 3, Binary: localtest.LabBinary(t)}), valueBytes: valueBytes}
 	s.run("set", "scrub-rate", "off")

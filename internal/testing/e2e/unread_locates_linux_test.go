@@ -17,7 +17,7 @@ var (
 
 // The answer to a Locate is forecast at 256 bytes a route, while a route's keys may have 8 KiB.
 func TestUnreadLocatesStayWithinMemory(t *testing.T) {
-	heavy(t)
+	needsCores(t, 4)
 	s := besiege(t, 512, 4096, 16)
 	for first := 0; first < wire.MaxLocateRoutes; first += 128 {
 		args := []string{"split"}

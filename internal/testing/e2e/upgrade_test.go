@@ -69,8 +69,9 @@ func (u upgrade) exitsAsTooOld(n *localcluster.Node) {
 	}
 }
 
+//gate:race
 func TestAnUpgradeUnderLoadCanGoBackUntilItIsFinished(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	u := startUpgrade(t, 3)
 	l, first := u.load(), u.Node(0)
 	u.prints("already at version 0.1.0", "upgrade", "finish")
@@ -109,8 +110,9 @@ func TestAnUpgradeUnderLoadCanGoBackUntilItIsFinished(t *testing.T) {
 	}
 }
 
+//gate:race
 func TestANodeThatMissedAnUpgradeMustCatchUpBeforeItReturns(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	u := startUpgrade(t, 5)
 	away, idle := u.Node(3), u.Node(4)
 	u.run("put", "k", "v")
@@ -145,8 +147,10 @@ func TestANodeThatMissedAnUpgradeMustCatchUpBeforeItReturns(t *testing.T) {
 }
 
 // One node cannot write its mark, and then goes back. The others are marked, but must go on serving with it.
+//
+//gate:race
 func TestAFinishThatFailsHalfwayLeavesTheOldVersionInForce(t *testing.T) {
-	longOnFewCores(t)
+	needsCores(t, 2)
 	u := startUpgrade(t, 3)
 	unmarked, marked := u.Node(0), u.Node(1)
 	u.install(u.current, u.Nodes()...)

@@ -17,7 +17,7 @@ import (
 
 // Verify waits for a node that restarts while it runs. Ranges that are made meanwhile must not keep it waiting.
 func TestVerifyEndsWhileRangesSplitAndANodeRestarts(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	splitting, stop := context.WithCancel(t.Context())
 	var splitter sync.WaitGroup
@@ -45,7 +45,7 @@ func TestVerifyEndsWhileRangesSplitAndANodeRestarts(t *testing.T) {
 
 // The last range has a stray key on one node, and splits again between each listing and its check.
 func TestVerifyDoesNotPassKeysThatKeepSplittingOff(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	admin, n := c.Admin(), c.Node(2)
 	c.sound()

@@ -10,7 +10,7 @@ import (
 // While there is no planner, a node runs for a few seconds with a mistyped --advertise. The operator corrects
 // the flag. A peer that heard the wrong address, and does not have the node on its --join list, must not keep it.
 func TestAMistypedAddressIsForgottenOnceItIsCorrected(t *testing.T) {
-	long(t)
+	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	added, err := c.Add(testContext(t), 1)
 	check(t, err)
