@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/mutant"
 )
 
 // A Priority says why a replica is being copied. Higher goes first.
@@ -113,6 +114,9 @@ func (d *Descriptor) After(step Step) *Descriptor {
 			n.Move = Move{}
 		}
 	case RemoveSource, Abandon:
+		if mutant.On("replica-id-reused") && step == Abandon {
+			n.NextReplica--
+		}
 		n.Replicas = slices.DeleteFunc(n.Replicas, func(r Replica) bool { return r.Role == Learner })
 		n.Move = Move{}
 	}

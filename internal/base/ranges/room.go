@@ -1,5 +1,7 @@
 package ranges
 
+import "github.com/drover-kv/drover/internal/base/mutant"
+
 // Room is the free space on a node's disk, and the two levels at which the node
 // becomes more careful with it. All are in bytes. The planner and the receiver of a
 // snapshot both judge by it, so that no move is ordered only to be refused.
@@ -21,7 +23,7 @@ func (r Room) OnlyForLog() bool { return r.Free < r.Reserve/4 }
 // half of the space between nearly full and full. If it could use all of it, losing
 // one node of a nearly full cluster would fill the others, and stop every write.
 func (r Room) ForMove(p Priority) int64 {
-	if p >= Repair {
+	if p >= Repair && !mutant.On("nearly-full-repair-refused") {
 		return r.Free - (r.Margin+r.Reserve)/2
 	}
 	return r.Free - r.Margin

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -103,7 +104,7 @@ const (
 func (c *Coordinator) noteOutage(now clock.Time, id ranges.RangeID, grace time.Duration) {
 	o, known := c.outages[id]
 	if !known {
-		o.since, o.inherited = now, !c.warm
+		o.since, o.inherited = now, !c.warm && !mutant.On("planner-change-ends-outage")
 	}
 	if !c.out(now, id) {
 		o.grace = grace
@@ -114,7 +115,7 @@ func (c *Coordinator) noteOutage(now clock.Time, id ranges.RangeID, grace time.D
 // noteElection takes in a route from a range's own leader. If the range had no live leader
 // before, it stays unavailable until the new one has committed.
 func (c *Coordinator) noteElection(now clock.Time, route ranges.Route) {
-	if old, known := c.planner.Report(route.Desc.ID); c.warm && known && route.Term > old.Term && !c.leads(old.Leader) {
+	if old, known := c.planner.Report(route.Desc.ID); c.warm && known && route.Term > old.Term && !c.leads(old.Leader) && !mutant.On("election-ends-outage") {
 		c.noteOutage(now, route.Desc.ID, 0)
 	}
 }
@@ -155,6 +156,9 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 		if saved.Suspect > 0 {
 			// It counts as silent sooner than others, but not before it could have reported.
 			n.heard = now.Add(-min(saved.Suspect, suspectAfter-freshFor))
+			if mutant.On("waiting-counts-against-all") {
+				n.heard = now.Add(-saved.Suspect)
+			}
 			n.wellAt, n.inherited = now.Add(-saved.Suspect), true
 		}
 		if m.Gone() {
@@ -163,7 +167,7 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 		if saved.Missing > 0 {
 			c.planner.Inherit(now, m.ID, saved.Missing)
 		}
-		if saved.Unproven > 0 {
+		if saved.Unproven > 0 && !mutant.On("planner-change-ends-outage") {
 			c.planner.InheritUnproven(now, m.ID, saved.UnprovenIn, saved.Unproven)
 		}
 	}
@@ -189,7 +193,8 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 			cd.Unproven, cd.UnprovenIn = d.Truncate(step), in
 		}
 		n := c.nodes[m.ID]
-		if suspect := now.Sub(n.wellAt); suspect > freshFor || n.trouble != health.OK || n.inherited || c.overdue(now, n) {
+		troubled := (n.trouble != health.OK || n.inherited || c.overdue(now, n)) && !mutant.On("short-countdown-dropped")
+		if suspect := now.Sub(n.wellAt); suspect > freshFor || troubled {
 			cd.Suspect = round(suspect)
 		}
 		if cd != (countdown{}) && !m.Dead && !m.Removed {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
@@ -127,7 +128,7 @@ func (rp *Reporter) Delivered(ctx context.Context, d Draft, reply *report.Reply)
 	if d.RangeMap != rangemap.SystemOnly() {
 		rp.cursor = reply.RangeMap.Next
 	}
-	if reply.Survey || reply.Tenure != rp.tenure {
+	if reply.Survey || (reply.Tenure != rp.tenure && !(mutant.On("new-planner-not-told") && rp.tenure != 0)) {
 		rp.tenure = reply.Tenure
 		rp.requestSurvey(rp.tenure)
 	}
@@ -141,7 +142,9 @@ func (rp *Reporter) Delivered(ctx context.Context, d Draft, reply *report.Reply)
 // Failed puts d back in the outbox. The sender then asks its peers who the planner is,
 // and unless that names another, waits for pause, which grows with the outage.
 func (rp *Reporter) Failed(d Draft) (pause time.Duration) {
-	rp.outbox.putBack(&d.Report)
+	if !mutant.On("failed-report-dropped") {
+		rp.outbox.putBack(&d.Report)
+	}
 	rp.lost.CompareAndSwap(0, int64(d.Began))
 	rp.WakeCollector() // A replica of the system range here knows best.
 	rp.outbox.noteTime(rp.Now().Sub(d.Began), false)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -33,7 +34,7 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 	t.probedLog, t.reprobe, t.probeAt = logged, false, 0
 	probe := &wire.Probe{Sent: now}
 	for _, p := range t.order {
-		if p.shared > 0 && p.HeardLately(now) && !p.delays.SkipProbe(now) {
+		if p.shared > 0 && p.HeardLately(now) && (mutant.On("probes-overload-a-peer") || !p.delays.SkipProbe(now)) {
 			p.delays.Probed(now)
 			send(p.Node, probe)
 		}
@@ -81,6 +82,9 @@ func (t *Tracker) compare(now clock.Time) {
 			continue
 		}
 		subjects = append(subjects, health.Subject{Delays: &p.delays, Weight: p.shared, HeardAt: p.lastAt})
+		if mutant.On("pause-counts-many-times") {
+			subjects[len(subjects)-1].HeardAt = now
+		}
 		t.reprobe = t.reprobe || p.delays.Owed() // The probe may have been lost.
 		sharing++
 		if p.Accuses() {

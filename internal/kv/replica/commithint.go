@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -20,7 +21,7 @@ func (r *Replica) commitHint() wire.Extra {
 // knows that the joint configuration ended, so it cannot campaign, while the others
 // still need its vote and have a shorter log.
 func (r *Replica) adoptChange(from ranges.ReplicaID, hint wire.Extra) {
-	if r.commit < r.lastChange {
+	if r.commit < r.lastChange && !mutant.On("no-commit-with-votes") {
 		r.adoptCommit(from, hint)
 	}
 }

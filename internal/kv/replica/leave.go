@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -39,7 +40,7 @@ func (r *Replica) leaving() bool {
 // holdsBack keeps an append until the leader has synced lead.change, and reports whether it must wait.
 func (r *Replica) holdsBack(m *raftpb.Message) bool {
 	d := &r.lead.departure
-	if d.synced >= r.lead.change || len(m.Entries) == 0 || !r.leaving() {
+	if d.synced >= r.lead.change || len(m.Entries) == 0 || !r.leaving() || mutant.On("leader-vouches-before-sync") {
 		return false
 	}
 	if len(d.unsent) < maxUnsent {
@@ -64,7 +65,7 @@ func (r *Replica) syncedOwn(ack *raftpb.Message) {
 
 // vouch adds to an append that the leader has synced lead.change.
 func (r *Replica) vouch(m *raftpb.Message, extra *wire.Extra) {
-	if l := r.lead; r.leaving() && l.departure.synced >= l.change && ranges.Term(m.GetTerm()) == r.term {
+	if l := r.lead; r.leaving() && (l.departure.synced >= l.change || mutant.On("leader-vouches-before-sync")) && ranges.Term(m.GetTerm()) == r.term {
 		extra.Commit = l.change
 	}
 }
@@ -80,10 +81,12 @@ func (r *Replica) noteAcknowledged(m *raftpb.Message) {
 // It must have applied all that it knows to have committed, or its descriptor could be that of an earlier move.
 func (r *Replica) inferCommit() {
 	v, d := r.vouched, r.state.Desc
-	if !v.acknowledged || !d.Joint() || r.state.Applied < r.commit {
+	if !v.acknowledged || !d.Joint() || (r.state.Applied < r.commit && !mutant.On("earlier-move-ends-a-later")) {
 		return
 	}
-	stored := d.Quorum(func(other ranges.Replica) bool { return other.ID == r.id || other.ID == v.leader })
+	stored := d.Quorum(func(other ranges.Replica) bool {
+		return other.ID == r.id || other.ID == v.leader || (mutant.On("new-voters-alone-end-a-move") && other.Role == ranges.Outgoing)
+	})
 	if stored && !d.Quorum(func(other ranges.Replica) bool { return other.ID == r.id || r.env.Peers.Peer(other.Node).Fit() }) {
 		r.adoptChange(v.leader, wire.Extra{Term: v.term, Commit: v.index, CommitTerm: v.term})
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
@@ -36,7 +37,7 @@ func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 		return nil, a.at != l.last || r.due(until)
 	case known != nil && a.at == l.last:
 		return known, true
-	case r.state.Applied < l.last:
+	case r.state.Applied < l.last && !mutant.On("decided-behind-unapplied"):
 		return nil, true // Storage is behind the log, and a busy range must not wait for it.
 	}
 	needs := needsOf(r.writes.calls)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 )
@@ -90,6 +91,9 @@ func confState(d *ranges.Descriptor) *raftpb.ConfState {
 		if joint && r.Role.InOldSet() {
 			cs.VotersOutgoing = append(cs.VotersOutgoing, id)
 		}
+	}
+	if mutant.On("joint-counts-one-set") {
+		cs.Learners, cs.LearnersNext, cs.VotersOutgoing = append(cs.Learners, cs.LearnersNext...), nil, nil
 	}
 	return cs
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
@@ -48,7 +49,9 @@ const (
 )
 
 func (r *Replica) retention() time.Duration {
-	short := func(f follower) bool { return f.peer.Live() && f.peer.OverSessionBudget() }
+	short := func(f follower) bool {
+		return f.peer.Live() && f.peer.OverSessionBudget() && !mutant.On("followers-budget-ignored")
+	}
 	if r.env.OverSessionBudget || slices.ContainsFunc(r.lead.followers, short) {
 		return shortRetention
 	}
@@ -160,13 +163,21 @@ func (r *Replica) age(req *wire.Request, now clock.Time) time.Duration {
 
 // localMillisecond is how far this node's clock must advance for the range's to gain
 // a millisecond. It allows for this node's clock being 1% fast.
-const localMillisecond = time.Millisecond + time.Millisecond/100
+func localMillisecond() time.Duration {
+	switch {
+	case mutant.On("expiry-clock-has-no-margin"):
+		return time.Millisecond
+	case mutant.On("expiry-clock-has-wide-margin"):
+		return time.Millisecond + time.Millisecond/32
+	}
+	return time.Millisecond + time.Millisecond/100
+}
 
 // takeElapsed returns how far an entry that is proposed at now advances the range's clock.
 // That is in whole milliseconds, with the rest left for the next entry.
 func (r *Replica) takeElapsed(now clock.Time) time.Duration {
-	millis := max(now.Sub(r.clockedAt), 0) / localMillisecond
-	r.clockedAt = r.clockedAt.Add(millis * localMillisecond)
+	millis := max(now.Sub(r.clockedAt), 0) / localMillisecond()
+	r.clockedAt = r.clockedAt.Add(millis * localMillisecond())
 	return millis * time.Millisecond
 }
 
@@ -174,7 +185,7 @@ func (r *Replica) takeElapsed(now clock.Time) time.Duration {
 // replica comes to lead, it counts on from here, which is later than the entry was proposed.
 // A leader that serves applies only its own entries, and has counted their time already.
 func (r *Replica) noteClocked() {
-	if r.lead == nil || !r.lead.serving {
+	if (r.lead == nil || !r.lead.serving) && !mutant.On("clock-counts-time-twice") && !mutant.On("expiry-catches-up-lost-time") {
 		r.clockedAt = r.env.Now()
 	}
 	r.clockedBy = r.state.Applied

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
@@ -31,7 +32,7 @@ func (r *Replica) accused() bool {
 		case !member.Role.InNewSet() || f.peer.Abstains():
 		case f.peer.Accuses() || r.env.Peers.AccusedByMost():
 			successor = successor || (r.willing(f) && r.couldLead(f))
-		case f.peer.Live():
+		case f.peer.Live() && !mutant.On("leader-yields-to-one-accuser"):
 			return false
 		}
 	}
@@ -46,7 +47,7 @@ func (r *Replica) willing(f *follower) bool { return !f.peer.Abstains() && !f.pe
 // commit and just one of them accuses it, since the rest may have no quick peers to compare it with.
 func (r *Replica) hopeless() bool {
 	l := r.lead
-	late := l.progress.Waited(r.env.Now()) > health.Probation &&
+	late := l.progress.Waited(r.env.Now()) > health.Probation && !mutant.On("late-leader-needs-all-accusers") &&
 		slices.ContainsFunc(l.followers, func(f follower) bool { return f.peer.Accuses() })
 	return r.quorumOfFollowers((*liveness.Peer).Shuns) || (late && r.dispensable())
 }
@@ -70,7 +71,7 @@ func (r *Replica) neededForRoom() bool {
 func (r *Replica) quorumOfFollowers(test func(*liveness.Peer) bool) bool {
 	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
 		f := r.lead.follower(other.ID)
-		return f != nil && !f.peer.Stalled() && test(f.peer)
+		return f != nil && (!f.peer.Stalled() || mutant.On("slow-leader-yields-to-stalled")) && test(f.peer)
 	})
 }
 

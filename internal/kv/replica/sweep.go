@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
@@ -97,14 +98,16 @@ func (r *Replica) startSweep() {
 }
 
 // maySweep reports whether the leader knows all that its unapplied entries will do to the data.
-func (r *Replica) maySweep() bool { return r.lead.split == nil && r.lead.givenUp <= r.state.Applied }
+func (r *Replica) maySweep() bool {
+	return r.lead.split == nil && (r.lead.givenUp <= r.state.Applied || mutant.On("sweep-misses-write-given-up"))
+}
 
 // noteWrite tells s of a write whose entry leaves the range's clock at now.
 func (s *sweep) noteWrite(req *wire.Request, now time.Duration) {
 	if s.written != nil {
 		s.written[string(req.Key)] = struct{}{}
 	}
-	if ttl := req.Options.TTL; ttl > 0 {
+	if ttl := req.Options.TTL; ttl > 0 && !mutant.On("sweep-misses-new-deadline") {
 		s.left.Add(statemachine.Deadline(now, ttl))
 	}
 	s.left.AtLeast--
@@ -125,6 +128,9 @@ func (r *Replica) Sweep() (work func() error, done func(), wanted bool) {
 	}
 	s.written = map[string]struct{}{}
 	for _, p := range l.proposals {
+		if mutant.On("sweep-misses-write-in-flight") {
+			break
+		}
 		for _, c := range p.calls {
 			s.noteWrite(c.req, l.origin.estimate(p.at))
 		}
@@ -172,7 +178,7 @@ func (p *piece) visitor(decoder statemachine.Decoder) func(key, stored []byte) b
 func (r *Replica) finishPiece(s *sweep, p *piece, readAt time.Duration) {
 	l, c := r.lead, statemachine.Swept{Last: p.resume == ""}
 	for _, key := range p.expired {
-		if _, written := s.written[key]; written {
+		if _, written := s.written[key]; written && !mutant.On("sweep-deletes-rewritten-key") {
 			s.left.Add(readAt) // The write may have changed nothing, so the next sweep looks again.
 		} else {
 			c.Keys = append(c.Keys, key)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
@@ -44,9 +45,12 @@ func (d *durability) through(durable engine.Seq) ranges.Index {
 // its limit, overrides it.
 func (r *Replica) TruncateThrough(force bool) (through ranges.Index, wantsFlush bool) {
 	unneeded := r.state.Applied
-	if !force {
+	if (!force || mutant.On("log-pinned-for-ever")) && !mutant.On("truncate-under-learner") {
 		unneeded = min(unneeded, r.hold)
 	}
 	safe := r.applying.durability.through(r.env.Engine.Durable())
+	if mutant.On("truncate-before-flush") {
+		return unneeded, safe < unneeded
+	}
 	return min(unneeded, safe), safe < unneeded
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
@@ -169,6 +170,10 @@ func (s *State) open(stored Value) (_ Value, deadline time.Duration) {
 func (s *State) deadlineAfter(w *Write, old time.Duration) (next time.Duration, allowed bool) {
 	o := w.Options
 	switch {
+	case mutant.On("expire-early") && o.TTL > 0:
+		next = Deadline(s.clock, o.TTL*9/10)
+	case mutant.On("expire-late") && o.TTL > 0:
+		next = Deadline(s.clock, o.TTL+1500*time.Millisecond)
 	case o.TTL > 0:
 		next = Deadline(s.clock, o.TTL)
 	case o.TTL < 0:
@@ -222,6 +227,10 @@ func (s *State) KeepUndecided(known Values) {
 	for key, v := range known {
 		if s.expiry.marker.begins(v.Bytes) {
 			delete(known, key)
+			if mutant.On("expiry-lost-by-decided-write") {
+				v.Bytes = v.Bytes[headerBytes:]
+				known[key] = v
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -56,7 +57,7 @@ func (s *Store) Learn(desc *ranges.Descriptor) {
 	if g := s.node.Log.Lookup(desc.ID); g != nil && g.State().Replica != 0 && desc.Removed(g.State().Replica) {
 		s.remove(desc, g.State().Replica)
 	}
-	if w := s.waiting.byRange[desc.ID]; w != nil {
+	if w := s.waiting.byRange[desc.ID]; w != nil && !mutant.On("waiting-replica-never-asks") {
 		s.addSources(w, desc.Replicas...)
 	}
 	s.partExists(desc.ID)
@@ -91,6 +92,9 @@ func (s *Store) remove(proof *ranges.Descriptor, id ranges.ReplicaID) {
 func (s *Store) writeTombstone(rangeID ranges.RangeID, id ranges.ReplicaID) {
 	if !s.tombstoned(rangeID, id) {
 		s.node.Log.Group(rangeID).Reset(raftlog.State{Replica: id, Removed: true}, 0, 0)
+		if mutant.On("no-tombstone") {
+			s.node.Log.Group(rangeID).Reset(raftlog.State{}, 0, 0)
+		}
 		s.endWait(rangeID)
 		s.endAside(rangeID)
 	}
@@ -113,7 +117,9 @@ func (s *Store) retireRemoved() {
 		s.keepTailOf(r, proof, math.MaxUint64)
 		s.stop(r)
 		s.writeTombstone(r.Range(), r.ID())
-		s.supersede(r.State(), proof)
+		if !mutant.On("data-left-behind") {
+			s.supersede(r.State(), proof)
+		}
 		s.env.Notify(r.Event(replica.Removed))
 		return true
 	})

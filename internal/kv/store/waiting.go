@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -65,7 +66,7 @@ func (s *Store) awaitsSplitReplay(id ranges.RangeID) bool {
 		w.replaying[0] = nil
 		w.replaying = w.replaying[1:]
 	}
-	return len(w.replaying) > 0
+	return len(w.replaying) > 0 && !mutant.On("snapshot-before-replay")
 }
 
 // keepStale holds on to state, which the range's log cannot bring up to date.

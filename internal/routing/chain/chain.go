@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -75,7 +76,9 @@ func (ch *Chain) InDoubt() bool { return ch.doubt }
 
 // Pinned reports whether the head may have applied, which only its own range can tell.
 // If it never does, then neither does any link behind it.
-func (ch *Chain) Pinned() bool { return ch.head != nil && ch.head.mayApply() }
+func (ch *Chain) Pinned() bool {
+	return ch.head != nil && ch.head.mayApply() && !mutant.On("chain-follows-a-split")
+}
 
 // NeedsStamp reports whether the head would take a new stamp if it were sent to a range.
 func (ch *Chain) NeedsStamp(to ranges.RangeID) bool {
@@ -122,8 +125,8 @@ func (c *Command) canServe(later *Command) bool {
 // still apply at the old one. The commands start afresh, and Aim returns the session of the
 // old range, if there was one, for others to use.
 func (ch *Chain) Aim(to ranges.RangeID) (released wire.WriteID) {
-	moving := to != ch.home
-	if moving && ch.Pinned() {
+	moving := to != ch.home || (mutant.On("renumber-a-resent-pipeline") && ch.links > 1)
+	if moving && ch.Pinned() && !mutant.On("renumber-a-resent-pipeline") {
 		panic("chain: it leaves a range in which its head may have applied")
 	}
 	for c := ch.head; c != nil && c.stage != waiting; c = c.next {
@@ -158,7 +161,9 @@ func (ch *Chain) Next() *Command {
 	return nil
 }
 
-func (ch *Chain) wouldLink(c *Command) bool { return c.Op.Writes() || ch.writes > 0 || ch.doubt }
+func (ch *Chain) wouldLink(c *Command) bool {
+	return c.Op.Writes() || ch.writes > 0 || (ch.doubt && !mutant.On("lease-read-in-doubt"))
+}
 
 // An Attempt is one sending of a command.
 type Attempt struct {
@@ -305,12 +310,30 @@ func (ch *Chain) GiveUp() (done Ended) {
 		ch.doubt = ch.doubt || c.doubtful
 		ch.head = c.next
 		done.add(c)
+		if mutant.On("head-gives-up-alone") && ch.head != nil {
+			ch.goOnWithout(c)
+			return done
+		}
 	}
-	if pinned && !ch.doubt {
+	if (pinned && !ch.doubt) || mutant.On("unknown-spends-the-session") {
 		ch.session = wire.WriteID{} // A read is still open, and the session's next user could have a lower stamp.
 	}
 	*ch = Chain{home: ch.home, session: ch.session, stamp: ch.stamp, doubt: ch.doubt}
 	return done
+}
+
+// goOnWithout is the mistake of letting the command behind a head that has given up take its place.
+func (ch *Chain) goOnWithout(old *Command) {
+	if old.stage == linked {
+		ch.count(old, -1)
+	}
+	if old.failed {
+		ch.failures--
+	}
+	if !ch.head.failed {
+		ch.head.failed = true
+		ch.failures++
+	}
 }
 
 // Release takes the session from a chain that is empty and not in doubt, for others to use.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -100,7 +101,11 @@ func (t *transfer) keepAlive(end, other *process) {
 		if !stuck && !t.broken && c.net.connected(end.id, other.id) {
 			t.heardAt[other] = c.now
 		}
-		if (sends || (t.admitted && !t.received)) && c.now-t.heardAt[end] >= shipped.SilenceTimeout {
+		limit := shipped.SilenceTimeout
+		if mutant.On("silent-snapshot-awaited") {
+			limit = 15 * time.Second
+		}
+		if (sends || (t.admitted && !t.received)) && c.now-t.heardAt[end] >= limit {
 			c.count("snapshot-silent")
 			t.hangUp(end, errBroken)
 			return

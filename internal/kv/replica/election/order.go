@@ -3,6 +3,7 @@ package election
 import (
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -53,7 +54,7 @@ func campaignRank(role ranges.Role, abstains bool) (rank int) {
 	if abstains {
 		rank = 2
 	}
-	if role != ranges.Voter {
+	if role != ranges.Voter && !mutant.On("moving-voter-stands-first") {
 		rank++
 	}
 	return rank

@@ -11,6 +11,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -120,6 +121,9 @@ func RoomFor(o wire.Offer, room ranges.Room) int64 {
 		return room.ForMove(o.Desc.Move.Priority)
 	case o.Desc.ID == ranges.SystemRange: // It is small, and needed to move data off a full disk.
 		return room.ForVoter(ranges.Rescue)
+	}
+	if mutant.On("nearly-full-voter-refused") {
+		return room.ForMove(ranges.Balance)
 	}
 	return room.ForVoter(o.Priority)
 }
