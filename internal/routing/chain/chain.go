@@ -309,11 +309,10 @@ func (ch *Chain) GiveUp() (done Ended) {
 		c.doubtful = mayApply && c.Op.Writes() && !c.answered
 		ch.doubt = ch.doubt || c.doubtful
 		ch.head = c.next
-		done.add(c)
 		if mutant.On("head-gives-up-alone") && ch.head != nil {
-			ch.goOnWithout(c)
-			return done
+			return ch.goOnWithout(c)
 		}
+		done.add(c)
 	}
 	if (pinned && !ch.doubt) || mutant.On("unknown-spends-the-session") {
 		ch.session = wire.WriteID{} // A read is still open, and the session's next user could have a lower stamp.
@@ -323,7 +322,7 @@ func (ch *Chain) GiveUp() (done Ended) {
 }
 
 // goOnWithout is the mistake of letting the command behind a head that has given up take its place.
-func (ch *Chain) goOnWithout(old *Command) {
+func (ch *Chain) goOnWithout(old *Command) (done Ended) {
 	if old.stage == linked {
 		ch.count(old, -1)
 	}
@@ -334,6 +333,8 @@ func (ch *Chain) goOnWithout(old *Command) {
 		ch.head.failed = true
 		ch.failures++
 	}
+	done.add(old)
+	return done
 }
 
 // Release takes the session from a chain that is empty and not in doubt, for others to use.
