@@ -41,7 +41,7 @@ is upgraded to this one, taken back, upgraded again, and then the upgrade is fin
 
 A run that fails leaves its history, its logs and pictures in a directory.
 --recheck judges such a history again, and runs nothing.`,
-		Example: "  drover-lab chaos --for 10m\n  drover-lab chaos --seed 7 --faults pause,one-way\n  drover-lab chaos --upgrade-from 0.1.0",
+		Example: "  drover-lab chaos --for 10m\n  drover-lab chaos --seed 7 --faults pause,one-way\n  drover-lab chaos --upgrade-from 0.2.0",
 		Args:    cli.ArgCount(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if recheck != "" {
@@ -94,7 +94,7 @@ func oldProgram(ctx context.Context, from, dir string) (string, error) {
 		return from, nil
 	}
 	fmt.Printf("Building version %v.\n", v)
-	return release.Build(ctx, v, "drover-lab", dir)
+	return release.Build(ctx, release.Of(v), "drover-lab", dir)
 }
 
 func recheckChaos(dir string, timeout time.Duration) error {

@@ -165,9 +165,6 @@ func printPlan(w io.Writer, r api.Recovery) {
 		}
 		fmt.Fprintf(w, "System     the system range cannot commit, and will be rebuilt from %s\n", from)
 	}
-	if r.Finishes != 0 && r.Needed {
-		fmt.Fprintf(w, "Version    the upgrade to %v is not finished. Recovering finishes it, so no node can go back afterwards\n", r.Finishes)
-	}
 	for _, note := range r.Notes {
 		fmt.Fprintf(w, "Note       %s\n", note)
 	}

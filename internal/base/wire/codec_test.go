@@ -134,7 +134,7 @@ func decode[T any](b []byte, read func(*codec.Reader) T) (T, error) {
 }
 
 // fuzz checks that the samples survive a round trip and that no prefix of one is
-// accepted, unless it is another, as 0.1.0's handshake is of a later one. Then it checks that whatever is accepted encodes to something stable.
+// accepted, unless it is another, or an earlier version's handshake. Then it checks that whatever is accepted encodes to something stable.
 func fuzz[T any](f *testing.F, samples []T, encode func(*T, []byte) []byte, read func(*codec.Reader) T) {
 	for _, want := range samples {
 		b := encode(&want, nil)
@@ -142,6 +142,9 @@ func fuzz[T any](f *testing.F, samples []T, encode func(*T, []byte) []byte, read
 			f.Fatalf("got %+v, %v; want %+v", got, err, want)
 		}
 		for n := range b {
+			if slices.Contains(earlierEnds(want), len(b)-n) {
+				continue
+			}
 			sample := slices.ContainsFunc(samples, func(s T) bool { return bytes.Equal(encode(&s, nil), b[:n]) })
 			if _, err := decode(b[:n], read); err == nil && !sample {
 				f.Fatalf("%d of the %d bytes of %+v were accepted", n, len(b), want)
@@ -162,6 +165,20 @@ func fuzz[T any](f *testing.F, samples []T, encode func(*T, []byte) []byte, read
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
 		}
 	})
+}
+
+// earlierEnds returns by how many bytes the handshakes of earlier versions can be shorter than sample.
+func earlierEnds(sample any) []int {
+	switch s := sample.(type) {
+	case Hello:
+		return []int{1, 2, 2 + len(codec.AppendUint(codec.AppendUint(nil, s.Awaits), s.Offers))}
+	case Welcome:
+		if s.Asks {
+			return []int{1, 2, 3, 4}
+		}
+		return []int{1, 2, 4}
+	}
+	return nil
 }
 
 func FuzzRequest(f *testing.F)  { fuzz(f, requests, (*Request).Append, ReadRequest) }

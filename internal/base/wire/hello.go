@@ -17,13 +17,14 @@ const Version = 4
 type Versions struct {
 	Binary  version.Version
 	Cluster version.Version // As far as the sender has heard. It is zero except between nodes.
+
+	Revision version.Revision // Of the binary's formats. It travels after the fields that 0.2.0 knows.
 }
 
 func (v Versions) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(b, v.Binary), v.Cluster)
 }
 
-// readVersions reads the last field that 0.1.0 knows of a Hello or a Welcome. Every version skips what later ones have added.
 func readVersions(r *codec.Reader) Versions {
 	return Versions{Binary: codec.Uint[version.Version](r), Cluster: codec.Uint[version.Version](r)}
 }
@@ -79,16 +80,11 @@ func (h Hello) Append(b []byte) []byte {
 	b = codec.AppendUint(b, h.Cluster)
 	b = codec.AppendUint(codec.AppendUint(b, h.From), h.To)
 	b = h.Versions.append(codec.AppendBytes(b, h.History))
-	if h.Awaits != 0 || h.Jammed {
-		b = codec.AppendUint(codec.AppendUint(b, h.Awaits), h.Offers)
-	}
-	if h.Jammed {
-		b = codec.AppendBool(b, true)
-	}
-	return b
+	b = codec.AppendUint(codec.AppendUint(b, h.Awaits), h.Offers)
+	return codec.AppendUint(codec.AppendBool(b, h.Jammed), h.Versions.Revision)
 }
 
-// ReadHello reads a hello.
+// ReadHello reads a hello of any version, if only to refuse it: it may end early, and what a later one has added is skipped.
 func ReadHello(r *codec.Reader) Hello {
 	h := Hello{
 		Lane:    codec.Uint[Lane](r),
@@ -102,6 +98,9 @@ func ReadHello(r *codec.Reader) Hello {
 	if r.More() {
 		h.Awaits, h.Offers = codec.Uint[Boot](r), codec.Uint[Boot](r)
 		h.Jammed = r.More() && r.Bool()
+	}
+	if r.More() {
+		h.Versions.Revision = codec.Uint[version.Revision](r)
 	}
 	if h.Awaits == 0 {
 		h.Offers = 0
@@ -134,7 +133,7 @@ type Welcome struct {
 	// whole history, and another Welcome answers that.
 	Asks bool
 
-	// HasRoom tells a client that the node could take one more without closing another. 0.1.0 neither says nor is told so.
+	// HasRoom tells a client that the node could take one more without closing another.
 	HasRoom bool
 
 	// Jammed is as in Hello, since either node may be the one to dial again.
@@ -147,19 +146,11 @@ func (w Welcome) Append(b []byte) []byte {
 	b = codec.AppendUint(b, w.Cluster)
 	b = codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
 	b = w.Versions.append(codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History))
-	if w.Asks || w.HasRoom || w.Jammed {
-		b = codec.AppendBool(b, w.Asks)
-	}
-	if w.HasRoom || w.Jammed {
-		b = codec.AppendBool(b, w.HasRoom)
-	}
-	if w.Jammed {
-		b = codec.AppendBool(b, true)
-	}
-	return b
+	b = codec.AppendBool(codec.AppendBool(b, w.Asks), w.HasRoom)
+	return codec.AppendUint(codec.AppendBool(b, w.Jammed), w.Versions.Revision)
 }
 
-// ReadWelcome reads a welcome.
+// ReadWelcome reads a welcome of any version, like ReadHello.
 func ReadWelcome(r *codec.Reader) Welcome {
 	w := Welcome{
 		Refusal: string(r.Bytes()),
@@ -175,6 +166,9 @@ func ReadWelcome(r *codec.Reader) Welcome {
 		w.Asks = r.Bool()
 		w.HasRoom = (!w.Asks || r.More()) && r.Bool()
 		w.Jammed = r.More() && r.Bool()
+	}
+	if r.More() {
+		w.Versions.Revision = codec.Uint[version.Revision](r)
 	}
 	r.Rest()
 	return w

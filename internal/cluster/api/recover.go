@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -38,8 +37,6 @@ type Recovery struct {
 
 	// Needed is false if carrying out the plan would achieve nothing.
 	Needed bool `json:"needed"`
-	// Finishes is the version to which it raises the cluster's, if an upgrade was not finished.
-	Finishes version.Version `json:"finishes,omitzero"`
 
 	Working int        `json:"working"` // The user ranges that can commit, and are left alone.
 	System  *DeadSpan  `json:"system,omitempty"`

@@ -10,7 +10,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/reporter"
@@ -29,7 +28,7 @@ const (
 
 // relay returns the node from which this one should read the news, or zero for the planner.
 func (a *Agent) relay() ranges.NodeID {
-	if a.Plans() || a.ClusterVersion() < version.V0_2 {
+	if a.Plans() {
 		return 0
 	}
 	return a.MemberList().Relay(a.Self())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -114,6 +115,7 @@ func (env) Announce(context.Context, []ranges.NodeID, *membership.List) {}
 
 func (e env) Hello(_ context.Context, addr string) (Hello, error) {
 	if h, ok := e.listeners[addr]; ok {
+		h.Version, h.Revision = version.Binary, version.Formats
 		return h, nil
 	}
 	return Hello{}, errors.New("no one listens")

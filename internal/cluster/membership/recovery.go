@@ -5,20 +5,15 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
-
-// RecoveryVersion is the first version that knows of recoveries. An older binary would run the
-// replicas that one has fenced, so a recovery raises the cluster's version to this.
-const RecoveryVersion = version.V0_2
 
 // Impose retires every store that a recovery has barred, and gives out none of their IDs again.
 func (r *List) Impose(bar ranges.Bar) {
 	if bar.Recovery < r.Bar.Recovery {
 		return
 	}
-	r.Bar, r.NextNode, r.ClusterVersion = bar, max(r.NextNode, bar.Below), max(r.ClusterVersion, RecoveryVersion)
+	r.Bar, r.NextNode = bar, max(r.NextNode, bar.Below)
 	for _, m := range r.Members {
 		if bar.Bars(m.ID) {
 			r.Retire(m.ID)

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
 )
 
@@ -101,7 +101,7 @@ func askNode(ctx context.Context, env Env, addr string, cluster wire.ClusterID) 
 	switch {
 	case api.CodeOf(err) == api.NotFound && hello.Cluster == cluster:
 		return nil, api.Errorf(api.Refused, "%s runs a version older than %v, which cannot take part: restart it with this one, "+
-			"or if it is to be given up, stop it for good", addr, membership.RecoveryVersion)
+			"or if it is to be given up, stop it for good", addr, version.V0_2)
 	case err == nil && r.Members == nil && hello.Cluster == cluster:
 		return nil, errNoList(addr)
 	case api.CodeOf(err) == api.NotFound, err == nil && (r.Members == nil || r.Members.Cluster != cluster):

@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
 )
 
@@ -18,9 +17,6 @@ func (r *run) report(s *diagnosis) api.Recovery {
 		Survivors:      r.survivorIDs(), Working: len(s.working), Notes: s.Notes, Earlier: r.Members.Recoveries,
 	}
 	report.EarlierSpans, report.Interrupted = r.fencedBefore(s)
-	if r.Members.ClusterVersion < membership.RecoveryVersion {
-		report.Finishes = membership.RecoveryVersion
-	}
 	logs := map[ranges.RangeID][]plan.Log{}
 	for _, log := range s.Logs {
 		logs[log.Range] = append(logs[log.Range], log)

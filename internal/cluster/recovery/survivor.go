@@ -46,7 +46,7 @@ type Disk interface {
 	Retired() ranges.NodeID
 	Bar() ranges.Bar
 	// UpdateBar durably replaces the bar, unless change fails, and cuts off the stores that are then
-	// barred. No binary older than membership.RecoveryVersion may open the directory afterwards.
+	// barred.
 	UpdateBar(change func(ranges.Bar) (ranges.Bar, error)) error
 	// SaveFences makes fences durable for the store's next start, unless more have been saved.
 	SaveFences(ranges.Fences) error

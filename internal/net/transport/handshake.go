@@ -46,6 +46,9 @@ var (
 	errNotDrover = errors.New("the other end does not speak Drover's native protocol; check the port")
 )
 
+// ownVersions are what this program says of itself where the cluster's version is of no concern.
+var ownVersions = wire.Versions{Binary: version.Binary, Revision: version.Formats}
+
 // disowned marks an error as errDisowned, and leaves its text alone.
 type disowned struct{ error }
 
@@ -148,8 +151,9 @@ func greetInTime(ctx context.Context, conn net.Conn, hello wire.Hello, whole str
 	keep := context.AfterFunc(ctx, func() { socket(conn).Close() })
 	welcome, err := greet(conn, hello)
 	if err == nil && welcome.Asks {
-		hello.History = whole
+		hello.History = cmp.Or(whole, hello.History)
 		welcome, err = greet(conn, hello)
+		welcome.Versions = released(welcome.Versions, true)
 	}
 	if !keep() {
 		err = fmt.Errorf("no answer to the hello: %w", ctx.Err())
@@ -161,7 +165,7 @@ func greetInTime(ctx context.Context, conn net.Conn, hello wire.Hello, whole str
 }
 
 func greet(conn net.Conn, hello wire.Hello) (wire.Welcome, error) {
-	hello.Versions.Binary = cmp.Or(hello.Versions.Binary, version.Binary)
+	hello.Versions = cmp.Or(hello.Versions, ownVersions)
 	if err := writeOpening(conn, hello.Append); err != nil {
 		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(notTLS.RecordHeader[:len(magic)]) == magic {
 			err = fmt.Errorf("%w: the node does not use TLS; connect without certificates", errRefused)

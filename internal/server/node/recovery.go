@@ -9,7 +9,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/recovery"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
@@ -42,7 +41,7 @@ func (d recoveryDisk) UpdateBar(change func(ranges.Bar) (ranges.Bar, error)) err
 		var bar ranges.Bar
 		bar, refusal = change(id.Bar)
 		if refusal == nil {
-			id.Bar, id.OldestBinary = bar, max(id.OldestBinary, membership.RecoveryVersion)
+			id.Bar = bar
 		}
 	})
 	if err != nil {

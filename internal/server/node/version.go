@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,7 +22,7 @@ func (h *storeHost) AdoptVersion() { h.Do(h.configure) }
 
 // versions is transport.PeerConfig.Versions.
 func (h *storeHost) versions() wire.Versions {
-	return wire.Versions{Binary: version.Binary, Cluster: h.control.ClusterVersion()}
+	return wire.Versions{Binary: version.Binary, Cluster: h.control.ClusterVersion(), Revision: version.Formats}
 }
 
 // checkVersions is transport.PeerConfig.CheckVersions. A peer may send new formats as soon as the
@@ -30,5 +31,6 @@ func (h *storeHost) checkVersions(peer wire.Versions) error {
 	if err := h.control.LearnVersion(peer.Cluster); err != nil {
 		return fmt.Errorf("%v: %w", h.id.Node, err)
 	}
-	return h.control.ClusterVersion().Admit(peer.Binary)
+	cluster := h.control.ClusterVersion()
+	return cmp.Or(cluster.Admit(peer.Binary), cluster.Meet(peer.Binary, peer.Revision))
 }

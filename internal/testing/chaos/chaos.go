@@ -168,7 +168,6 @@ func (r *run) judge(ops []lincheck.Op) []lincheck.Finding {
 	r.record(r.result.Violations...)
 	r.note("checked each key's history")
 	r.record(r.trace.check(r.load.served)...)
-	r.record(r.upgrade.checkGate(ops)...)
 	late, expired := checkExpiry(ops, r.trace.elections)
 	r.record(late...)
 	r.result.ExpiredKeys = expired

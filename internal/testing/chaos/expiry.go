@@ -54,8 +54,7 @@ func (l *load) keepExpiring(ctx, running context.Context, client int) {
 
 func (l *load) sendThroughAny(ctx context.Context, op *lincheck.Op) error {
 	through := frontend(l.native[rand.IntN(goClients)])
-	// Until an upgrade is finished, a time to live must be refused. Only the Go client says so in a way that send knows.
-	if at := rand.IntN(2 * slots); at < slots && l.world.scene().nodes[at].running && (op.TTL == 0 || !l.world.beganOld) {
+	if at := rand.IntN(2 * slots); at < slots && l.world.scene().nodes[at].running {
 		through = l.redis[at]
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -169,9 +168,7 @@ func (l *load) send(ctx context.Context, d frontend, op *lincheck.Op) error {
 	if err != nil {
 		var documented bool
 		op.Outcome, documented = d.outcome(err)
-		if op.TTL > 0 && l.world.beganOld && errors.Is(err, client.ErrUnsupported) { // It has to wait for the upgrade.
-			op.Outcome = lincheck.NotApplied
-		} else if !documented {
+		if !documented {
 			l.world.violate(Refuses, op.Call, "%q: %v failed with an error that is not retryable: %v", op.Key, op, err)
 		}
 	}

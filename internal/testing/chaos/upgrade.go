@@ -3,14 +3,12 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // An upgrade takes a cluster from an old program to this one, back again and forward once more,
@@ -21,8 +19,7 @@ type upgrade struct {
 	old, current string // The programs. In a run without an upgrade, old is empty.
 	halves       int    // How many halves of passes are done.
 
-	finishing time.Duration // When the run began to ask for the finish in earnest, or zero.
-	finished  bool
+	finished bool
 }
 
 func (u *upgrade) pending() bool { return u.old != "" && !u.finished }
@@ -136,38 +133,16 @@ func (r *run) tryFinish(ctx context.Context) error {
 // finishUpgrade waits out whatever lasting faults keep a node from answering.
 func (r *run) finishUpgrade(ctx context.Context) error {
 	var why, failure error
-	r.upgrade.finishing = r.now()
+	began := r.now()
 	ok, err := r.await(ctx, healTime, func() bool {
 		failure, why = r.advanceDrains(ctx), r.tryFinish(ctx)
 		return why == nil || failure != nil
 	})
 	if err == nil && !ok {
-		r.violate(Upgrades, r.upgrade.finishing, "it could not be finished: %v", why)
+		r.violate(Upgrades, began, "it could not be finished: %v", why)
 	} else if why == nil {
 		r.note("the upgrade is finished")
 		r.upgrade.finished = true
 	}
 	return errors.Join(err, failure)
-}
-
-// checkGate checks that times to live, which the load asks for all along, were refused until the
-// finish and taken after it.
-func (u *upgrade) checkGate(ops []lincheck.Op) []Violation {
-	if u.old == "" {
-		return nil
-	}
-	taken := false
-	for _, op := range ops {
-		if op.TTL == 0 || op.Outcome != lincheck.Answered {
-			continue
-		}
-		if u.finishing == 0 || op.Return < u.finishing {
-			return []Violation{{Upgrades, op.Call, op.Return, fmt.Sprintf("a new feature worked before the finish: %v", &op)}}
-		}
-		taken = true
-	}
-	if u.finished && !taken {
-		return []Violation{{Upgrades, u.finishing, u.finishing, "no time to live was taken after the finish"}}
-	}
-	return nil
 }

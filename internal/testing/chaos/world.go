@@ -38,8 +38,6 @@ type world struct {
 	proxies []*faultinject.Proxy
 	trace   *trace
 
-	beganOld bool // The cluster began at an earlier version.
-
 	current atomic.Pointer[scene]
 	changes sync.Mutex
 	scenes  []scene
@@ -51,7 +49,7 @@ type world struct {
 }
 
 func newWorld(opts Options, dir string) (w *world, err error) {
-	w = &world{runLog: &runLog{began: time.Now(), out: cmp.Or(opts.Log, io.Discard)}, beganOld: opts.UpgradeFrom != ""}
+	w = &world{runLog: &runLog{began: time.Now(), out: cmp.Or(opts.Log, io.Discard)}}
 	w.trace = newTrace(w.runLog)
 	w.current.Store(new(scene))
 	w.cluster, err = localcluster.New(localcluster.Options{

@@ -445,22 +445,15 @@ func TestBackupDuringAnUpgrade(t *testing.T) {
 	u := startUpgrade(t, 3)
 	dir := "file://" + t.TempDir()
 	u.run("put", "k", "v")
-	u.refuses("upgrade it first", "backup", "--to", dir+"/plain")
-	u.install(u.current, u.Nodes()...)
-	u.run("backup", "--to", dir+"/plain")
+	u.install(u.current, u.Node(0), u.Node(1))
+	u.run("backup", "--to", dir)
 	u.run("del", "k")
-
-	newer := u.another(localcluster.Options{Nodes: 1})
-	newer.run("put", "k", "v", "--ttl", "1h")
-	newer.run("backup", "--to", dir+"/expiring")
-	u.refuses("drover upgrade finish", "restore", "--from", dir+"/expiring")
-
-	u.run("restore", "--from", dir+"/plain")
+	u.run("restore", "--from", dir)
 	u.install(u.old, u.Nodes()...)
 	u.contents().mustEqual(t, dataset{"k": "v"})
 }
 
-// Without a lease, a backup's scans pass through the store's check of the cluster's version.
+// Without a lease, a backup's scans pass through the store.
 func TestBackupWithoutLeasesDuringAnUpgrade(t *testing.T) {
 	u := startUpgrade(t, 1)
 	u.run("put", "k", "v")

@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
@@ -135,17 +132,21 @@ func TestAQuietRangeKeepsItsTimeThroughQuickRestarts(t *testing.T) {
 	}
 }
 
-func TestExpiryIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
+func TestKeysExpireThroughoutAnUpgrade(t *testing.T) {
+	needsCores(t, 2)
 	u := startUpgrade(t, 3)
-	u.run("put", "old", "from 0.1.0")
+	u.run("put", "old", "from before")
 	for _, n := range u.Nodes() {
-		for _, args := range [][]string{{"put", "k", "v", "--ttl", "1h"}, {"expire", "old", "1h"}, {"ttl", "old"}} {
-			u.refuses("upgrade", args...)
-		}
+		u.run("put", "brief", "v", "--ttl", "1s")
 		u.install(u.current, n)
+		eventually(t, func() error {
+			if out, err := u.Run(testContext(t), "scan", "", ""); out != "old\tfrom before\n" {
+				return fmt.Errorf("a scan gives %q, %v", out, err)
+			}
+			return nil
+		})
 		u.run("verify")
 	}
-	u.refuses("drover upgrade finish", "put", "k", "v", "--ttl", "1h")
 	u.run("upgrade", "finish")
 	u.run("put", "k", "v", "--ttl", "1h")
 	u.prints("none", "ttl", "old")
@@ -153,28 +154,7 @@ func TestExpiryIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
 	u.run("verify")
 
 	u.Node(0).Binary = u.old // For its client.
-	if out, err := u.Node(0).Run(testContext(t), "scan", "", ""); err != nil || out != "k\tv\nold\tfrom 0.1.0\n" {
+	if out, err := u.Node(0).Run(testContext(t), "scan", "", ""); err != nil || out != "k\tv\nold\tfrom before\n" {
 		t.Errorf("an old client's scan gives %q, %v", out, err)
 	}
-}
-
-// A library retries TRYAGAIN, so the Redis port must say ERR, and say what to do.
-func TestRedisClientsAreToldToFinishTheUpgrade(t *testing.T) {
-	u := startUpgrade(t, 3)
-	ctx := testContext(t)
-	db := redis.NewClient(&redis.Options{Addr: u.Node(0).RESP})
-	defer db.Close()
-	for _, n := range u.Nodes() {
-		u.install(u.current, n)
-		for _, args := range [][]any{{"SETEX", "k", 100, "new"}, {"GETSET", "k", "new"}, {"APPEND", "k", "new"}, {"TTL", "k"}} {
-			pipe := db.Pipeline()
-			before, refused, after := pipe.Set(ctx, "k", "old", 0), pipe.Do(ctx, args...), pipe.Get(ctx, "k")
-			_, _ = pipe.Exec(ctx) // Each command has its own error.
-			if why := fmt.Sprint(refused.Err()); before.Err() != nil || after.Val() != "old" || !strings.HasPrefix(why, "ERR ") || !strings.Contains(why, "upgrade") {
-				t.Fatalf("%v; %v; %v", before, refused, after)
-			}
-		}
-	}
-	u.run("upgrade", "finish")
-	check(t, db.Set(ctx, "k", "new", time.Hour).Err())
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
-// Of the two other nodes, one runs 0.1.0, which reads only the end of a history.
+// Of the two other nodes, one runs the previous release.
 func TestANodeTellsAllItsUnseenBootsToThoseThatCanReadThem(t *testing.T) {
 	needsCores(t, 2)
 	const unseen = 4000

@@ -380,7 +380,7 @@ func TestRecoverRefusesWhenNothingIsLeft(t *testing.T) {
 }
 
 //gate:race
-func TestRecoverFinishesAnUpgrade(t *testing.T) {
+func TestRecoverDuringAnUpgradeLeavesTheWayBack(t *testing.T) {
 	needsCores(t, 2)
 	u := startUpgrade(t, 3)
 	u.run("put", "key", "value")
@@ -389,20 +389,17 @@ func TestRecoverFinishesAnUpgrade(t *testing.T) {
 	gone := lostFlag(lost[0].ID(), lost[1].ID())
 	u.install(u.current, survivor)
 	lost[0].Kill()
-	u.refuses("older than 0.2.0", "recover", lostFlag(lost[0].ID()), "--yes")
 	lost[1].Kill()
 
-	u.prints("Recovering finishes it", "recover", gone, "--yes")
+	u.run("recover", gone, "--yes")
 	u.prints("value", "get", "key")
-	if got := u.status().Version; got != version.V0_2 {
+	if got := u.status().Version; got != version.Previous {
 		t.Errorf("the cluster's version is %v", got)
 	}
 	check(t, survivor.Stop(testContext(t)))
 	survivor.Binary = u.old
-	check(t, survivor.Start())
-	u.exitsAsTooOld(survivor)
-	survivor.Binary = u.current
 	u.startNodes(survivor)
+	u.prints("value", "get", "key")
 }
 
 // The crash leaves the later writes only in the log, and the damage leaves the data only in kept files.

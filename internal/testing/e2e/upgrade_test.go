@@ -20,7 +20,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
-// An upgrade is a cluster that 0.1.0 has bootstrapped. Its commands are those of this build.
+// An upgrade is a cluster that the previous release has bootstrapped. Its commands are those of this build.
 type upgrade struct {
 	cluster
 	old, current string // The programs.
@@ -56,12 +56,17 @@ func (u upgrade) cannotFinish(why string) {
 // exitsAsTooOld waits for n, which was started with the old program, to give up.
 func (u upgrade) exitsAsTooOld(n *localcluster.Node) {
 	u.t.Helper()
+	u.exitsWith(n, "install "+version.Binary.String())
+}
+
+func (u upgrade) exitsWith(n *localcluster.Node, advice string) {
+	u.t.Helper()
 	select {
 	case <-n.Exited():
 	case <-testContext(u.t).Done():
-		u.t.Fatalf("%v goes on with the old program", n)
+		u.t.Fatalf("%v goes on", n)
 	}
-	if err := n.Crashed(); err == nil || !strings.Contains(err.Error(), "install "+version.Binary.String()) {
+	if err := n.Crashed(); err == nil || !strings.Contains(err.Error(), advice) {
 		u.t.Errorf("%v ended with %v", n, err)
 	}
 	if aside, _ := filepath.Glob(filepath.Join(n.Dir, "set-aside-*")); len(aside) > 0 {
@@ -74,13 +79,13 @@ func TestAnUpgradeUnderLoadCanGoBackUntilItIsFinished(t *testing.T) {
 	needsCores(t, 2)
 	u := startUpgrade(t, 3)
 	l, first := u.load(), u.Node(0)
-	u.prints("already at version 0.1.0", "upgrade", "finish")
+	u.prints("already at version "+version.Previous.String(), "upgrade", "finish")
 
 	u.install(u.current, u.others(first)...)
 	u.cannotFinish("an old version still runs on n1")
 	u.install(u.current, first)
 	l.advances()
-	u.prints("0.1.0, with an unfinished upgrade", "status")
+	u.prints(version.Previous.String()+", with an unfinished upgrade", "status")
 	u.install(u.old, u.Nodes()...)
 	l.advances()
 	u.install(u.current, u.Nodes()...)
@@ -180,9 +185,11 @@ func TestAHandshakeMarksANewNodeAndEndsAnOldOne(t *testing.T) {
 		id, err := identity.Read(n.Dir)
 		check(t, err)
 		peer := transport.NewPeers(transport.PeerConfig{
-			Self:     transport.Identity{Cluster: id.Cluster, Node: id.Node + 1},
-			Address:  func(ranges.NodeID) (string, bool) { return n.Listen, true },
-			Versions: func() wire.Versions { return wire.Versions{Binary: version.Binary, Cluster: version.Binary} },
+			Self:    transport.Identity{Cluster: id.Cluster, Node: id.Node + 1},
+			Address: func(ranges.NodeID) (string, bool) { return n.Listen, true },
+			Versions: func() wire.Versions {
+				return wire.Versions{Binary: version.Binary, Cluster: version.Binary, Revision: version.Formats}
+			},
 		})
 		// The node refuses a peer without a history, but only after it has taken in the versions.
 		if _, err := peer.DialSnapshot(testContext(t), id.Node); err == nil {

@@ -19,8 +19,14 @@ import (
 // that the modules which that commit requires cannot be fetched.
 var ErrNoSource = errors.New("building an earlier version takes a full clone of Drover, and that version's Go modules")
 
-// Build builds a program of version v, drover or drover-lab, into dir, and returns its path.
-func Build(ctx context.Context, v version.Version, program, dir string) (string, error) {
+// A Source is a version's number, or else the hash of a commit.
+type Source string
+
+// Of returns the Source of a release.
+func Of(v version.Version) Source { return Source(v.String()) }
+
+// Build builds a program, drover or drover-lab, from source v into dir, and returns its path.
+func Build(ctx context.Context, v Source, program, dir string) (string, error) {
 	root, commit, err := find(ctx, v)
 	if err != nil {
 		return "", err
@@ -30,7 +36,7 @@ func Build(ctx context.Context, v version.Version, program, dir string) (string,
 		return "", err
 	}
 	defer os.RemoveAll(source)
-	path, err := filepath.Abs(filepath.Join(dir, program+"-"+v.String()))
+	path, err := filepath.Abs(filepath.Join(dir, program+"-"+string(v)))
 	if err != nil {
 		return "", err
 	}
@@ -51,8 +57,8 @@ func Build(ctx context.Context, v version.Version, program, dir string) (string,
 	return path, nil
 }
 
-// find returns the root of the clone, and the commit of version v.
-func find(ctx context.Context, v version.Version) (root, commit string, err error) {
+// find returns the root of the clone, and the commit of v.
+func find(ctx context.Context, v Source) (root, commit string, err error) {
 	root, err = run(ctx, "git", "rev-parse", "--show-toplevel")
 	if err != nil {
 		return "", "", fmt.Errorf("%w (%v)", ErrNoSource, err)
@@ -61,12 +67,13 @@ func find(ctx context.Context, v version.Version) (root, commit string, err erro
 	if err != nil {
 		return "", "", fmt.Errorf("%w (%v)", ErrNoSource, err)
 	}
-	heading := regexp.MustCompile(`(?m)^## ` + regexp.QuoteMeta(v.String()) + "\\s+Commit `([0-9a-f]{40})`")
-	match := heading.FindSubmatch(changelog)
-	if match == nil {
+	heading := regexp.MustCompile(`(?m)^## ` + regexp.QuoteMeta(string(v)) + "\\s+Commit `([0-9a-f]{40})`")
+	commit = string(v)
+	if match := heading.FindSubmatch(changelog); match != nil {
+		commit = string(match[1])
+	} else if strings.Contains(commit, ".") {
 		return "", "", fmt.Errorf("CHANGELOG.md gives no commit for version %v", v)
 	}
-	commit = string(match[1])
 	if _, err := run(ctx, "git", "-C", root, "cat-file", "-e", commit); err != nil {
 		return "", "", fmt.Errorf("%w (it lacks commit %s)", ErrNoSource, commit)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -180,11 +181,11 @@ func (s *coordinatorHost) Announce(_ context.Context, to []ranges.NodeID, r *mem
 func (s *coordinatorHost) Hello(_ context.Context, addr string) (coordinator.Hello, error) {
 	i := slices.IndexFunc(s.c.nodes, func(n *node) bool { return n.id.String() == addr })
 	if i < 0 { // The machine that is joining, which becomes a node once it is admitted.
-		return coordinator.Hello{Token: membership.Token(len(s.c.nodes) + 1)}, nil
+		return coordinator.Hello{Token: membership.Token(len(s.c.nodes) + 1), Version: version.Binary, Revision: version.Formats}, nil
 	}
 	return block(s, func(done func(coordinator.Hello, error)) {
 		call(s.process, s.c.nodes[i].id, time.Second, func(p *process, answer func(coordinator.Hello, error)) {
-			answer(coordinator.Hello{Run: p.control.Run, Token: membership.Token(p.id), Node: p.id}, nil)
+			answer(coordinator.Hello{Run: p.control.Run, Token: membership.Token(p.id), Node: p.id, Version: version.Binary, Revision: version.Formats}, nil)
 		}, done)
 	})
 }

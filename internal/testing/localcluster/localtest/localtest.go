@@ -26,8 +26,8 @@ import (
 // A program is built at most once, when a test first asks for it.
 type program struct {
 	name     string
-	variable string          // If this variable of the environment is set, it names a build to use instead.
-	release  version.Version // Zero for this build.
+	variable string         // If this variable of the environment is set, it names a build to use instead.
+	release  release.Source // Empty for this build.
 
 	once      sync.Once
 	dir, path string
@@ -37,7 +37,9 @@ type program struct {
 var (
 	drover    = program{name: "drover", variable: "DROVER_TEST_BINARY"}
 	droverLab = program{name: "drover-lab", variable: "DROVER_TEST_LAB_BINARY"}
-	oldDrover = program{name: "drover", variable: "DROVER_TEST_OLD_BINARY", release: version.V0_1}
+	oldDrover = program{name: "drover", variable: "DROVER_TEST_OLD_BINARY", release: release.Of(version.Previous)}
+
+	older sync.Map // Of *program, by release.Source.
 )
 
 // Main runs the tests, and then deletes the programs that were built.
@@ -46,6 +48,9 @@ func Main(m *testing.M) {
 	os.RemoveAll(drover.dir)
 	os.RemoveAll(droverLab.dir)
 	os.RemoveAll(oldDrover.dir)
+	for _, p := range older.Range {
+		os.RemoveAll(p.(*program).dir)
+	}
 }
 
 // Binary returns the path of drover, built once, with the race detector if
@@ -62,11 +67,18 @@ func LabBinary(t testing.TB) string {
 	return droverLab.get(t)
 }
 
-// OldBinary returns the path of drover 0.1.0, and skips the test if there is no source to
+// OldBinary returns the path of drover at version.Previous, and skips the test if there is no source to
 // build it from. DROVER_TEST_OLD_BINARY names one to use instead.
 func OldBinary(t testing.TB) string {
 	t.Helper()
 	return oldDrover.get(t)
+}
+
+// BinaryAt is OldBinary for a build that is older yet.
+func BinaryAt(t testing.TB, source release.Source) string {
+	t.Helper()
+	p, _ := older.LoadOrStore(source, &program{name: "drover", release: source})
+	return p.(*program).get(t)
 }
 
 func (p *program) get(t testing.TB) string {
@@ -88,7 +100,7 @@ func (p *program) build() (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if p.release != 0 {
+	if p.release != "" {
 		return release.Build(context.Background(), p.release, p.name, p.dir)
 	}
 	path = filepath.Join(p.dir, p.name)

@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/release"
+)
+
+// earlyBuild calls itself 0.2.0, and has other formats than the release.
+const earlyBuild = "127170b"
+
+// Whichever starts first, the two must not talk, must say why, and must lose nothing.
+func TestARollingUpgradeFromTooFarBackIsRefused(t *testing.T) {
+	needsCores(t, 2)
+	t.Parallel()
+	first, early := localtest.BinaryAt(t, release.Of(version.V0_1)), localtest.BinaryAt(t, earlyBuild)
+	for name, test := range map[string]struct{ founder, old, advice string }{
+		"0.1.0":               {first, first, "beside version 0.1.0: first upgrade every node to 0.2.0"},
+		"an early 0.2.0":      {early, early, "beside a development build of 0.2.0"},
+		"an unfinished 0.2.0": {first, localtest.OldBinary(t), "first run `drover upgrade finish` with 0.2.0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := upgrade{start(t, localcluster.Options{Binary: test.founder}), test.old, localtest.Binary(t)}
+			u.install(u.old, u.Nodes()...)
+			u.run("put", "k", "v")
+			n, others := u.Node(2), u.others(u.Node(2))
+
+			// It exits before it has touched its store, and so can go back.
+			check(t, n.Stop(testContext(t)))
+			before := readTree(t, filepath.Join(n.Dir, "store"))
+			n.Binary = u.current
+			check(t, n.Start())
+			u.exitsWith(n, test.advice)
+			if !maps.Equal(readTree(t, filepath.Join(n.Dir, "store")), before) {
+				t.Error("the store has changed")
+			}
+			u.install(u.old, n)
+
+			// If it meets nobody at first, the handshakes keep them apart: n is needed, and takes no part.
+			u.Kill()
+			n.Binary = u.current
+			u.startNodes(n)
+			u.startNodes(others[0])
+			for _, logger := range []*localcluster.Node{n, others[0]} {
+				eventually(t, func() error { return logHas(logger, test.advice) })
+			}
+			if _, err := others[0].Run(testContext(t), "put", "k", "mixed"); err == nil {
+				t.Fatal("the two versions have committed a write together")
+			}
+
+			u.Kill()
+			others[0].Binary, others[1].Binary = u.current, u.current
+			u.startNodes(u.Nodes()...)
+			_, err := n.Run(testContext(t), "wait")
+			check(t, err)
+			u.contents().mustEqual(t, dataset{"k": "v"})
+			_, err = n.Run(testContext(t), "verify")
+			check(t, err)
+		})
+	}
+}
+
+func TestAClientOfTheFirstVersionIsToldWhatToDo(t *testing.T) {
+	needsCores(t, 2)
+	n := start(t, localcluster.Options{Nodes: 1}).Node(0)
+	n.Binary = localtest.BinaryAt(t, release.Of(version.V0_1))
+	if _, err := n.Run(testContext(t), "put", "k", "v"); err == nil || !strings.Contains(err.Error(), "rebuild the program with a Go client of 0.2.0 or later") {
+		t.Errorf("its write ended with %v", err)
+	}
+}
+
+func logHas(n *localcluster.Node, text string) error {
+	log, err := os.ReadFile(n.LogFile)
+	if !strings.Contains(string(log), text) {
+		return fmt.Errorf("%v has not logged %q: %v", n, text, err)
+	}
+	return nil
+}
