@@ -37,7 +37,7 @@ type Stamper struct {
 // Due reports whether a write that is not in doubt must be preceded by AskClock.
 func (s *Stamper) Due(now clock.Time) bool { return now >= s.until }
 
-// Stamp returns the stamp of a write that is first sent at now, or zero if the cluster takes none.
+// Stamp returns the stamp of a write that is first sent at now, or zero if there has been no reading.
 func (s *Stamper) Stamp(now clock.Time) time.Duration {
 	if s.reading == 0 {
 		return 0
@@ -45,12 +45,10 @@ func (s *Stamper) Stamp(now clock.Time) time.Duration {
 	return s.reading + clock.AtMost(max(now.Sub(s.asked), 0)).Truncate(time.Millisecond)
 }
 
-// Told takes the final answer to an AskClock. Its reading serves only the write that has waited for it, since
-// the clock of a quiet range leaps with its next entry. A cluster that takes no stamps is not asked for a while.
+// Told takes the reading that answers an AskClock. It serves only the write that has waited for it, since
+// the clock of a quiet range leaps with its next entry.
 func (s *Stamper) Told(resp *Response, asked clock.Time) {
-	if resp.Clock == 0 {
-		*s = Stamper{until: asked.Add(stampsLast)}
-	} else if s.Due(asked) {
+	if resp.Clock != 0 && s.Due(asked) {
 		*s = Stamper{reading: resp.Clock, asked: asked}
 	}
 }

@@ -87,11 +87,6 @@ func (ws *Witnesses) note(node ranges.NodeID, r clock.Reading, first bool) {
 	w.latest = r
 }
 
-// thaw returns what the clock would have had to read at since, to read what it does now without a stop.
-func (ws *Witnesses) thaw(since clock.Time) clock.Time {
-	return ws.thawBy(since, 0, func(s stop) bool { return s.noticed > since })
-}
-
 // ThawReceived does that for the Since of a write that Self has received. Its sender may have
 // counted on from a reading of Self's clock while that stood still, for as long as it trusts one.
 // A doubted stop does not count, or the restart of any peer could have the writes in doubt of all clients end as unknown.
@@ -128,38 +123,6 @@ const (
 	Unvouched                  // None has been. The write may be of any age.
 )
 
-// Testify is for the retry at node of a write that began at since. If that node was first heard
-// later, a stop in between would not have shown, so it takes another that was heard before and after.
-func (ws *Witnesses) Testify(node ranges.NodeID, since clock.Time) Testimony {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	target := ws.nodes[node]
-	if target == nil || target.from <= since {
-		return Vouched // Self passes a write on only to a node that it hears.
-	}
-	for _, w := range ws.nodes {
-		if w.from <= since && w.latest.Ours >= target.from {
-			return Vouched
-		}
-	}
-	if clock.Now().Sub(target.from) < witnessWait {
-		return Awaited
-	}
-	return Unvouched
-}
-
-// Fresh returns the nodes that have been heard so lately that they will be witnesses for some time yet.
-func (ws *Witnesses) Fresh(now clock.Time) (nodes []ranges.NodeID) {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	for node, w := range ws.nodes {
-		if now.Sub(w.latest.Ours) < maxReadingGap/3 {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
-}
-
 // Hear takes a heartbeat that Self has received just now. It must be called before Self acts on that.
 func (ws *Witnesses) Hear(from ranges.NodeID, b *wire.Heartbeat, now clock.Time) {
 	ws.mu.Lock()
@@ -176,31 +139,5 @@ func (ws *Witnesses) Hear(from ranges.NodeID, b *wire.Heartbeat, now clock.Time)
 		if w := ws.nodes[from]; w != nil {
 			w.boot = b.Boot
 		}
-	}
-}
-
-// Knew reports whether node had been heard by since, and so can be a witness.
-func (ws *Witnesses) Knew(node ranges.NodeID, since clock.Time) bool {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	w := ws.nodes[node]
-	return w != nil && w.from <= since
-}
-
-// ReportTo has the connection pass its readings to ws, and add to the age of writes what
-// ws has noticed. Call it before the first request.
-func (c *Conn) ReportTo(ws *Witnesses) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.witnesses, c.reported = ws, c.reading.Theirs
-	ws.note(c.remote.Node, c.reading, true)
-}
-
-// takeReading takes the reading at the start of a frame. mu must be held.
-func (c *Conn) takeReading(r clock.Reading) {
-	c.reading = r
-	if c.witnesses != nil && r.Theirs.Sub(c.reported) >= leastStop {
-		c.reported = r.Theirs
-		c.witnesses.note(c.remote.Node, r, false)
 	}
 }

@@ -91,9 +91,6 @@ func (c *Command) restart() {
 // Waiting reports whether c has yet to be sent.
 func (c *Command) Waiting() bool { return c.stage == waiting }
 
-// Since returns a time no later than the sending of any attempt at c that may apply.
-func (c *Command) Since() clock.Time { return c.since }
-
 // Stamp returns the wire.Request.Stamp of those attempts.
 func (c *Command) Stamp() time.Duration { return c.stamp }
 

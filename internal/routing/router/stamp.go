@@ -26,14 +26,6 @@ func (c *call) needsStamp() bool {
 	return c.open == 0 && c.req.Op.Writes()
 }
 
-// stamped reports whether the write that may have applied has a stamp. It then needs no witness.
-func (c *call) stamped() bool {
-	if c.chained != nil {
-		return c.chained.chain.Head().Stamp() != 0
-	}
-	return c.req.Stamp != 0
-}
-
 // askClock leaves the call waiting for a reading of its range's clock. Unlocks.
 func (c *call) askClock(t target) {
 	ask := &clockAsk{call: c, home: c.home, target: t, sent: clock.Now()}
@@ -68,7 +60,7 @@ func (a *clockAsk) conclude(resp *wire.Response, news bool) {
 		return
 	}
 	if a.settled {
-		if resp.Code.Final() && a.serves(c.home) { // On a slow link, another question would be answered late too.
+		if resp.Code.Final() && !resp.Code.Rejected() && a.serves(c.home) { // On a slow link, another question would be answered late too.
 			a.tell(resp)
 			c.told = a
 		}
@@ -78,6 +70,10 @@ func (a *clockAsk) conclude(resp *wire.Response, news bool) {
 	a.settled = true
 	if !resp.Code.Final() {
 		c.refused(a.target.node, resp, news)
+		return
+	}
+	if resp.Code.Rejected() && c.chained == nil {
+		c.finish(*resp, nil) // A cluster that gives no reading is too old, and could apply the write twice.
 		return
 	}
 	a.tell(resp)

@@ -18,7 +18,7 @@ func eachWay(t *testing.T, f func(t *testing.T, c *routertest.Cluster, write fun
 	for _, way := range []string{"call", "key queue"} {
 		t.Run(way, func(t *testing.T) {
 			c, r := start(t, 3)
-			c.TakeStamps()
+			c.ShowClockAsks()
 			f(t, c, func() error {
 				ended := make(chan error, 1)
 				if done := func(_ wire.Response, err error) { ended <- err }; way == "call" {
@@ -93,7 +93,7 @@ func TestAWriteInDoubtKeepsItsStamp(t *testing.T) {
 
 func TestAWriteThatGetsNoReadingIsNotApplied(t *testing.T) {
 	c, r := start(t, 3)
-	c.TakeStamps()
+	c.ShowClockAsks()
 	c.Intercept(refuseAll(wire.Unknown))
 	_, done := begin(r, increment("k"), 200*time.Millisecond)
 	wantOutcome(t, <-done, ErrNotApplied)
@@ -118,4 +118,19 @@ func TestAReadingThatComesLateServesItsWrite(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestNoWriteIsSentToAClusterThatGivesNoReading(t *testing.T) {
+	c, r := start(t, 3)
+	c.ShowClockAsks()
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if call.Request.Op.Writes() {
+			t.Error("a write was sent without a stamp")
+		}
+		call.Answer(wire.TooNew())
+		return true
+	})
+	if resp, err := r.Do(t.Context(), increment("k")); err != nil || resp.Code != wire.Unsupported {
+		t.Errorf("the write ended with %+v, %v", resp, err)
+	}
 }

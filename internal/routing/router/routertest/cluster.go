@@ -41,8 +41,8 @@ type Interceptor func(node ranges.NodeID, call *transport.Call, serve func() wir
 
 // A Cluster starts with both ranges on nodes 1 to 3, led by node 1.
 type Cluster struct {
-	t      testing.TB
-	stamps atomic.Bool
+	t         testing.TB
+	showsAsks atomic.Bool
 
 	mu        sync.Mutex
 	resumed   *sync.Cond
@@ -163,8 +163,8 @@ func (c *Cluster) CutOff(id ranges.NodeID) {
 	c.locked(func() { c.nodes[id].frozen, c.parted = slices.Clone(c.routes), true })
 }
 
-// TakeStamps has the ranges tell their clock. Until then they are as in an upgrade that is not finished, and being asked is no attempt.
-func (c *Cluster) TakeStamps() { c.stamps.Store(true) }
+// ShowClockAsks has wire.AskClock treated like any request. Otherwise every node answers it at once, and unseen.
+func (c *Cluster) ShowClockAsks() { c.showsAsks.Store(true) }
 
 // RangeClock is what every range's clock reads.
 const RangeClock = time.Hour
@@ -283,8 +283,8 @@ func (n *node) locate(q wire.Locate) (found wire.Located, slow bool) {
 func (n *node) Serve(_ transport.Principal, calls []transport.Call) {
 	for i := range calls {
 		call := &calls[i]
-		if call.Request.Options.Has(wire.ReturnClock) && !n.stamps.Load() {
-			call.Answer(wire.TooNew())
+		if call.Request.Options.Has(wire.ReturnClock) && !n.showsAsks.Load() {
+			call.Answer(wire.Response{Clock: RangeClock})
 			continue
 		}
 		var intercept Interceptor
