@@ -1,9 +1,5 @@
 # An overload that overflows the queues between nodes deposes leaders
 
-Status: open.
-
-**Open.**
-
 **How it shows.** An independent check varied the load of the script `less_late_answer_deposes_no_leader`, which has no election with a write every 40 ms. At 13 gaps from 20 to 50 ms, with and without stamps, 24 of 26 runs had 3 to 17 elections.
 A leader whose followers are only slow should stay. No write is lost, and the ranges were already answering too late for their clients. It has been seen only in the simulator.
 
@@ -27,4 +23,6 @@ To the leader, queues that drop its appends look like connections that have jamm
 **Also seen.** In one run the deposed leader won again, while its appends of the old term were still arriving. Each answer to those put off the Raft heartbeat that would have restarted the follower, so it made way again after 2 s.
 That took new messages that overtake seconds of old ones, as they do when the simulator ends this fault.
 
-**Test.** The script `full_queues_depose_no_leader`, which is expected to fail. `ended_overload_excuses_no_lost_appends` and `jam_in_an_overload_deposes_the_leader` pass, and fail with the third and the fourth attempt.
+**Fix.** That: see [behind-or-stuck](../decisions/behind-or-stuck.md).
+
+**Test.** The scripts `full_queues_depose_no_leader` and `end_of_overload_deposes_no_leader`. `ended_overload_excuses_no_lost_appends` and `jam_in_an_overload_deposes_the_leader` pass, and fail with the third and the fourth attempt.

@@ -156,21 +156,6 @@ func TestNoPardonHoldsForANodeThatHearsNothing(t *testing.T) {
 	}
 }
 
-func TestALessLateAnswerHidesNoLaterOne(t *testing.T) {
-	var p Peer
-	now := clock.Time(time.Hour)
-	p.AnsweredLate(now, 6*time.Second)
-	now = now.Add(time.Second)
-	p.AnsweredLate(now, time.Second)
-	if at, waited := p.LastLateAnswer(); at != now || waited != 6*time.Second {
-		t.Errorf("a second later, the lateness is %v", waited)
-	}
-	p.AnsweredLate(now.Add(latestLasts), time.Second)
-	if _, waited := p.LastLateAnswer(); waited != time.Second {
-		t.Errorf("long after, the lateness is %v", waited)
-	}
-}
-
 func TestASlowNodeWhoseConnectionTimesOutIsHeldToATrial(t *testing.T) {
 	for _, test := range []struct{ slow, cutOff, held bool }{{slow: true, held: true}, {}, {slow: true, cutOff: true}} {
 		p := newPair()

@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
@@ -46,22 +45,7 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 func (t *Tracker) Answered(from ranges.NodeID, answer *wire.Probe, now clock.Time) {
 	p := t.Peer(from)
 	p.delays.Answered(now, answer.Sent, answer.Sync)
-	if now.Sub(answer.Sent)+answer.Sync < promptWithin {
-		p.promptProbe = max(p.promptProbe, answer.Sent)
-	} else {
-		p.lateProbeAt = now
-	}
-}
-
-// promptWithin is how soon a probe is answered, with a sync, by a node that has no queue to speak of.
-const promptWithin = 200 * time.Millisecond
-
-// PromptFor returns for how long after since p is known to have had no queue, in the network or for its disk.
-func (p *Peer) PromptFor(since clock.Time) time.Duration {
-	if p.lateProbeAt >= since {
-		return 0
-	}
-	return max(p.promptProbe.Sub(since), 0)
+	p.answeredProbe(answer, now)
 }
 
 // HeardLately reports whether p's heartbeats arrive, whatever they say.
@@ -123,8 +107,8 @@ func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
 // could not be part of this node's majority, and could not answer a follower that asks whether it still leads.
 func (p *Peer) hears() bool { return p.Answers() || p.Accuses() }
 
-// finding returns what this node's heartbeats tell p of its speed.
-func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {
+// Finding returns what this node's heartbeats tell p of its speed.
+func (t *Tracker) Finding(p *Peer, now clock.Time) health.Speed {
 	if t.Shunned(p, now) {
 		return p.delays.Speed()
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -20,6 +21,9 @@ func (s *Store) flushOutbox() {
 }
 
 func (s *Store) sendHeartbeat(to ranges.NodeID, heartbeat *wire.Heartbeat) {
+	if s.node.Settings.ClusterVersion < version.LinkCounts {
+		heartbeat.Taken = 0
+	}
 	s.messagesSent++
 	s.env.Send(to, &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: heartbeat})
 }

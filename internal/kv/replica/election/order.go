@@ -91,3 +91,16 @@ func (o *campaignOrder) addRival(rank int) {
 func (o *campaignOrder) place(id ranges.RangeID) uint64 {
 	return o.ahead + (o.index+uint64(id))%o.group
 }
+
+// GoesFirst breaks a tie between two replicas with equal logs, the same way at both. A voter that stays comes before
+// one that is changing places, as in the order of campaigns. Otherwise the lower ID does.
+func GoesFirst(d *ranges.Descriptor, a, b ranges.ReplicaID) bool {
+	rank := func(id ranges.ReplicaID) int {
+		member, _ := d.Replica(id)
+		return campaignRank(member.Role, false)
+	}
+	if mutant.On("staying-voter-yields") {
+		return a < b
+	}
+	return rank(a) < rank(b) || (rank(a) == rank(b) && a < b)
+}
