@@ -5,6 +5,7 @@ Written by `go run ./tools/journal`.
 ## Decisions
 - [Admission control: credits](decisions/admission.md)
 - [Backup and restore](decisions/backup.md)
+- [Telling a follower that is behind from one that is stuck](decisions/behind-or-stuck.md)
 - [Faults on real processes](decisions/chaos.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
@@ -111,7 +112,6 @@ Written by `go run ./tools/journal`.
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
 - [A fork goes unnoticed if what would show it is gone](bugs/fork-beyond-comparison.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
-- [An overload that overflows the queues between nodes deposes leaders](bugs/full-queues-depose-leaders.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
 - [go-redis with `FullDuplex` sends a refused command again behind later ones of its key (open in part)](bugs/go-redis-reorders-a-stream.md)
@@ -253,6 +253,7 @@ Written by `go run ./tools/journal`.
 - [A range whose leader had a full disk was called healthy](bugs/full-leader-is-called-healthy.md)
 - [A leader with a full disk kept its range if its successor was slow](bugs/full-leader-keeps-its-range.md)
 - [A log that filled during a recovery lost a write that had survived](bugs/full-log-loses-a-write-during-recovery.md)
+- [An overload that overflows the queues between nodes deposes leaders](bugs/full-queues-depose-leaders.md)
 - [`FuzzMessage` fuzzed nothing](bugs/fuzz-message-fuzzes-nothing.md)
 - [A healthy cluster deleted a value for `GETDEL`, and threw the reply away](bugs/getdel-drops-its-value.md)
 - [Many `GETDEL`s of long values at once still lost some](bugs/getdel-tries-crowd-each-other.md)
