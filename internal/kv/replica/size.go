@@ -15,6 +15,7 @@ import (
 type sizeWatch struct {
 	scanning  bool          // From asking for a scan until its result is applied or dropped. There is one at a time.
 	shrunk    bool          // A sweep has freed much since the last scan began.
+	scanned   bool          // This leader has begun a scan.
 	rest      time.Duration // After the last scan. It holds only while the size is steady.
 	restUntil clock.Time
 }
@@ -23,6 +24,12 @@ type sizeWatch struct {
 func (w *sizeWatch) measured(now clock.Time, before statemachine.Size, found statemachine.Measured) {
 	w.scanning, w.rest = false, before.Rest(found, w.rest)
 	w.restUntil = now.Add(w.rest)
+}
+
+// owesFirstScan reports whether the range may have keys that its size knows nothing of, as a split that version 0.1.0 led
+// could leave it. Each leader looks once, for as long as the upgrade lasts.
+func (w *sizeWatch) owesFirstScan(size *statemachine.Size, cluster version.Version) bool {
+	return cluster != 0 && cluster < version.V0_3 && !w.scanned && size.NeverMeasured()
 }
 
 // sizeLimit returns the size above which the range splits.
@@ -43,7 +50,7 @@ func (r *Replica) watchSize() {
 	if l.size.scanning || l.split != nil {
 		return
 	}
-	stale := l.size.shrunk || size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.size.restUntil))
+	stale := l.size.shrunk || l.size.owesFirstScan(size, r.env.Settings.ClusterVersion) || size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.size.restUntil))
 	// The first comparison only spares most calls the second, which searches KeepWhole.
 	if stale || (size.Bytes() > r.env.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
 		l.size.scanning = true
@@ -58,7 +65,7 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 	if l == nil || !l.size.scanning {
 		return nil, nil, false
 	}
-	l.size.shrunk = false
+	l.size.shrunk, l.size.scanned = false, true
 	db, space, span := r.env.Engine, r.state.Home.Space, r.state.Desc.Span
 	found := statemachine.Measured{End: span.End, Mark: r.state.Size.Mark()}
 	finder := splitKeyFinder{limit: r.sizeLimit()}
@@ -88,11 +95,9 @@ func (r *Replica) applyMeasured(c statemachine.Measured) {
 	r.state.Measured(c)
 	if r.state.Size.ShrankFrom(before) {
 		r.shrankAt = r.commit
-		if r.env.Settings.ClusterVersion >= version.V0_2 {
-			var batch engine.Batch
-			r.state.SaveShrink(r.shrankAt, &batch)
-			r.store(&batch)
-		}
+		var batch engine.Batch
+		r.state.SaveShrink(r.shrankAt, &batch)
+		r.store(&batch)
 	}
 	if r.lead != nil {
 		r.lead.size.measured(r.env.Now(), before, c)
