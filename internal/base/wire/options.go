@@ -11,7 +11,7 @@ import (
 // MaxTTL is the longest time to live. It leaves a range's clock room to add it.
 const MaxTTL = 200 * 365 * 24 * time.Hour
 
-// Options vary what an op does. The zero Options are what version 0.1.0 knows.
+// Options vary what an op does.
 type Options struct {
 	// TTL is the time to live that a put or an Expire gives its key, counted from when the write
 	// applies. Zero is none. A negative one has passed already, so the write deletes the key.
@@ -73,7 +73,7 @@ const (
 	// ReturnClock has a Get read no key, and answer with Response.Clock. See AskClock.
 	ReturnClock
 
-	// KeysOnly has a Scan answer with empty values. Its sender must know that the cluster is at version 0.2.0.
+	// KeysOnly has a Scan answer with empty values.
 	KeysOnly
 
 	flagLimit
@@ -90,7 +90,7 @@ func (o Options) LacksRoomFor(value []byte) bool {
 	return o.Room != 0 && len(value) > int(o.Room) || o.Room == NoRoom && len(value) > 0
 }
 
-// NeedsExpiry reports whether q is one that only a cluster of version 0.2.0 or later may take.
+// NeedsExpiry reports whether q has an op or an option that came with expiry.
 // A Scan with options is made by a node, and does not reach the log. See ReturnTTL and KeysOnly.
 func (q *Request) NeedsExpiry() bool {
 	return q.Op > OrderedGet || q.Options != Options{} && q.Op != Scan

@@ -21,7 +21,7 @@ type checksumAsk struct {
 
 type checksumAnswer struct {
 	Sum     *replica.Checksum `json:",omitempty"` // Nil until it is computed.
-	Span    *api.KeySpan      `json:",omitempty"` // What Sum covers. Version 0.1.0 does not say.
+	Span    *api.KeySpan      `json:",omitempty"` // What Sum covers.
 	Failure string            `json:",omitempty"` // Why it will not be.
 }
 

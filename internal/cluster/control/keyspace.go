@@ -118,7 +118,7 @@ type keyCount struct {
 	Bytes  int64 `json:"bytes"`
 	Ranges int64 `json:"ranges"`
 
-	// Ranges that have not been measured since they last split are not among those. Version 0.1.0 leaves them out.
+	// Ranges that have not been measured since they last split are not among those.
 	Unmeasured      int64 `json:"unmeasured"`
 	UnmeasuredBytes int64 `json:"unmeasured_bytes"`
 }

@@ -90,7 +90,7 @@ type List struct {
 	Bar        ranges.Bar           `json:"bar,omitzero"`
 	Recoveries []api.RecoveryRecord `json:"recoveries,omitempty"`
 
-	// Restore is for a status, or a recovery, without the system range. If 0.1.0 drops it, the next planner that knows it puts it back.
+	// Restore is for a status, or a recovery, without the system range.
 	Restore RestoreCopy `json:"restore,omitzero"`
 }
 

@@ -21,7 +21,7 @@ type Cursor struct {
 }
 
 // SystemOnly returns the cursor of a reader that follows another map, and wants only the system
-// range's route from this one. Version 0.1.0 takes it for the zero Cursor.
+// range's route from this one.
 func SystemOnly() Cursor { return Cursor{since: math.MaxUint64} }
 
 // A Delta is one batch of a map's changes, and the cursor from which to ask for the next.

@@ -261,7 +261,7 @@ func readFailures(in *codec.Reader) (f api.Failures) {
 	return f
 }
 
-// warningFollows parts a finding from a warning, which travels as one more, so that 0.1.0 reads and shows it.
+// warningFollows parts a finding from a warning, which travels as one more, as version 0.2.0 sends it.
 const warningFollows = "\nWarning  "
 
 func appendDamage(b []byte, d api.Damage) []byte {

@@ -24,9 +24,9 @@ const (
 	jamLasts = 10 * time.Second
 )
 
-// Try sends a trial to each peer if one is due. If the peers may not know trials, time alone ends an abstention.
+// Try sends a trial to each peer if one is due.
 // Callers must call it with each Tick.
-func (t *Tracker) Try(now clock.Time, known bool, send func(to ranges.NodeID, sent clock.Time)) {
+func (t *Tracker) Try(now clock.Time, send func(to ranges.NodeID, sent clock.Time)) {
 	if !t.untried || t.abstention.Holds(now) {
 		return
 	}
@@ -40,7 +40,7 @@ func (t *Tracker) Try(now clock.Time, known bool, send func(to ranges.NodeID, se
 		}
 	}
 	switch {
-	case !known || (passed > 0 && 2*passed >= live):
+	case passed > 0 && 2*passed >= live:
 		t.untried = false
 		t.Hasten(now)
 	case live > 0 && (t.triedAt == 0 || now.Sub(t.triedAt) >= trialGap):

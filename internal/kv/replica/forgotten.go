@@ -26,7 +26,7 @@ func (r *Replica) checkAcknowledged(m *raftpb.Message, extra wire.Extra) {
 	if m.GetType() != raftpb.MsgHeartbeat || commit <= r.commit {
 		return
 	}
-	// The leader gives no term if it runs 0.1.0, or has truncated the entry.
+	// The leader gives no term if it has truncated the entry.
 	if term, ok := r.log.Term(commit); !ok || (extra.CommitTerm != 0 && extra.CommitTerm != term) {
 		panic(unusable{fmt.Errorf("%w: %v lacks entry %d, which it has acknowledged", ErrForgotten, r, commit)})
 	}

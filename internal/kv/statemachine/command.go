@@ -26,7 +26,7 @@ const (
 	kindDecidedWrites // Conditional writes, of which some or all are decided.
 )
 
-// The commands that need version 0.2.0. So does a write for which wire.Request.NeedsExpiry holds, or that has a stamp.
+// The commands of expiry.
 const (
 	kindMarker uint8 = iota + 16
 	kindSwept

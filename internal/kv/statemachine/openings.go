@@ -137,16 +137,12 @@ func ReadOpenings(r *codec.Reader) (all Openings) {
 
 // openings are a state's. Equal replicas may differ in them.
 type openings struct {
-	all      Openings
-	unsaved  bool
-	recorded bool // Version 0.1.0 cannot read the record, so until there is one no snapshot has one either.
+	all     Openings
+	unsaved bool
 }
 
 // Openings returns a copy of those of the applied entries.
 func (s *State) Openings() Openings { return slices.Clone(s.openings.all) }
-
-// SavesOpenings reports whether they have a record. That must then be kept up, or Cover could miss a term.
-func (s *State) SavesOpenings() bool { return s.openings.recorded }
 
 // NoteOpening must see each entry before Applied and AppliedTerm are moved to it.
 func (s *State) NoteOpening(index ranges.Index, term ranges.Term, data []byte) {
@@ -155,10 +151,10 @@ func (s *State) NoteOpening(index ranges.Index, term ranges.Term, data []byte) {
 	}
 }
 
-// SaveOpenings keeps them for later starts, if they have changed. Version 0.1.0 cannot read the record.
+// SaveOpenings keeps them for later starts, if they have changed.
 func (s *State) SaveOpenings(b *engine.Batch) {
 	if o := &s.openings; o.unsaved {
-		o.unsaved, o.recorded = false, true
+		o.unsaved = false
 		b.Add(engine.PutRecord, s.Home, openingsName, o.all.Append(nil))
 	}
 }

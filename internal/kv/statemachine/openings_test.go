@@ -16,18 +16,14 @@ func newOpened() *State {
 	return s
 }
 
-// Version 0.1.0 would refuse a snapshot that had them.
-func TestASnapshotCarriesOpeningsOnceTheyAreSaved(t *testing.T) {
+func TestASnapshotCarriesOpenings(t *testing.T) {
 	s := newOpened()
-	for _, want := range []Openings{nil, s.Openings()} {
-		loaded, err := Load(s.Home, s.Records())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got := loaded.Openings(); !slices.Equal(got, want) {
-			t.Errorf("got %v, want %v", got, want)
-		}
-		s.SaveOpenings(&engine.Batch{})
+	loaded, err := Load(s.Home, s.Records())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := loaded.Openings(), s.Openings(); len(want) == 0 || !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

@@ -259,23 +259,6 @@ func TestAGuardedLogDoesNotFollowALeaderThatCannotCompare(t *testing.T) {
 	}
 }
 
-// Version 0.1.0 cannot read the record, and a node may go back to it until the upgrade is finished.
-func TestOpeningsAreSavedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
-	for cluster, want := range map[version.Version]bool{version.V0_1: false, version.V0_2: true} {
-		l := newLone(t)
-		s, err := l.open()
-		l.must(err)
-		s.Configure(Settings{ClusterVersion: cluster})
-		l.run(s, 2*time.Second)
-		state := s.replicas[ranges.FirstRange].State()
-		loaded, err := statemachine.Load(state.Home, state.Records())
-		l.must(err)
-		if saved := len(loaded.Openings()) > 0; saved != want || len(state.Openings()) == 0 {
-			t.Errorf("at %v, it has saved %v of %v", cluster, loaded.Openings(), state.Openings())
-		}
-	}
-}
-
 // A snapshot comes before any append. Each history is a list of terms, from entry 2 on, and the replica's is 2, 2.
 func TestAGuardedLogTakesASnapshotThatHasItsEntries(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -290,18 +273,17 @@ func TestAGuardedLogTakesASnapshotThatHasItsEntries(t *testing.T) {
 		"another has taken them all":  {[]ranges.Term{3, 3, 3}, nil, true, replica.ErrForked},
 		"the term had two leaders":    {[]ranges.Term{2, 2, 2}, lateSplit, true, replica.ErrForked},
 		"the term began later":        {[]ranges.Term{1, 2, 2}, nil, true, replica.ErrForked},
-		"the upgrade is not finished": {[]ranges.Term{2, 2, 2}, nil, false, replica.ErrForked},
+		"the snapshot tells no terms": {[]ranges.Term{2, 2, 2}, nil, false, replica.ErrForked},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
 			desc := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)
 			state := statemachine.New(0, desc)
 			for i, term := range c.terms {
-				state.NoteOpening(state.Applied+1, term, map[int][]byte{1: c.data}[i])
+				if c.saved {
+					state.NoteOpening(state.Applied+1, term, map[int][]byte{1: c.data}[i])
+				}
 				state.Applied, state.AppliedTerm, state.Term = state.Applied+1, term, term
-			}
-			if c.saved {
-				state.SaveOpenings(&engine.Batch{})
 			}
 			offer := wire.Offer{Desc: desc, From: desc.Replicas[2], To: desc.Replicas[0], Applied: state.Applied, AppliedTerm: state.AppliedTerm}
 			v.must(v.store.Admit(offer))

@@ -15,8 +15,8 @@ import (
 // elsewhere. A snapshot, or the proof of a removal, speaks only for the keys that the range still has.
 // If this node missed a split, it is a voter of the other parts too, and the leftover is its copy of them.
 //
-// On the disk it looks like any data that a crash kept from being deleted. So each start finds it again,
-// and version 0.1.0 deletes it. A recovery reads it like any other copy, and tail.go heals from it.
+// On the disk it looks like any data that a crash kept from being deleted. So each start finds it again.
+// A recovery reads it like any other copy, and tail.go heals from it.
 // See journal/bugs/missed-split-deletes-the-other-part.md.
 type leftover struct {
 	state *statemachine.State

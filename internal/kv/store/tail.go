@@ -16,7 +16,7 @@ import (
 
 // A leftover's tail is the log entries that its replica had stored and not durably applied. The snapshot
 // or the tombstone resets the range's log, so they are copied to a log of their own. That belongs
-// to no replica, and so version 0.1.0 ignores it.
+// to no replica.
 //
 // The tail may hold the very split that the node missed, and the node may have helped to commit it. The
 // parts then need its copy, if the other node that stored the split loses its own. Only that entry names the
@@ -297,9 +297,7 @@ func (s *Store) partExists(id ranges.RangeID) {
 		if g := s.node.Log.Lookup(home.Range); g != nil {
 			state.Term = max(state.Term, g.State().Term) // The entries had committed by the snapshot's term.
 		}
-		if state.SavesOpenings() {
-			state.SaveOpenings(&batch)
-		}
+		state.SaveOpenings(&batch)
 		state.SaveProgress(&batch)
 		l.state, l.born, l.written = state, born, db.Write(&batch)
 		db.Flush()

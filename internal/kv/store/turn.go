@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
@@ -47,7 +46,7 @@ func (s *Store) Turn() clock.Time {
 	next = min(next, s.tickEarlyMessages(now), s.tickWaiting(now), s.tickForwards(now), s.tickCleanup(now), s.tickScans(now), s.tickDisk(now))
 	next = min(next, s.tickBacklogs(now))
 	s.watchSessions()
-	s.node.Peers.Try(now, s.node.Settings.ClusterVersion >= version.V0_2, s.sendTrial)
+	s.node.Peers.Try(now, s.sendTrial)
 	s.env.Narrow(s.node.Peers.Narrow(now), s.node.Peers.Troubled())
 	s.flushOutbox()
 	own := wire.Heartbeat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
