@@ -5,3 +5,14 @@ const (
 	// LinkCounts has heartbeats say how far the sender has got with the receiver's messages.
 	LinkCounts = V0_3
 )
+
+// These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.
+const (
+	LogSectors   = V0_3 // Each sector of the Raft log carries its own proof.
+	LinkCredit   = V0_3 // Followers tell leaders how much they may send.
+	RangeLoops   = V0_3 // A descriptor names the loop that runs its range.
+	FiveReplicas = V0_3 // A descriptor names its number of voters.
+	LogOnlyVoter = V0_3 // A descriptor names the voter that has only a log.
+	Transactions = V0_3 // A request may have several keys.
+	TypedValues  = V0_3 // A stored value's header may have a type.
+)

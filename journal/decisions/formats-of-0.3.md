@@ -1,0 +1,38 @@
+# The formats of 0.3.0, agreed once
+
+## The problem
+Several redesigns run side by side, and they all change the same four encodings: the descriptor, the heartbeat, the request and the stored value. Last time each change found room for itself. A session's gap
+hid in a boolean's byte, a warning in a count, and two builds with different formats both called themselves 0.2.0, so that a rolling upgrade between them failed a third of Redis writes.
+
+This entry fixes where each new field goes before any is built. **It is an agreement, and nothing in it was measured.** A change that finds it wrong says so in its own entry.
+
+## Rules for all
+1. Each format has a gate in `internal/base/version/gates.go`. Only its writer checks it.
+2. What uses nothing new keeps the bytes of 0.2.0. So a node can go back until `upgrade finish`, and stored data needs no rewriting.
+3. What is new must make a reader of 0.2.0 fail, and not misread: a kind, an op or a bit that it refuses.
+4. Between two releases, `version.Formats` tells builds apart. Data that such a build has stored need open only in the release.
+
+## Each format
+| Gate | Where | Encoding | Without it |
+|---|---|---|---|
+| `LogSectors` | The Raft log, format 3, from a new segment on | Each sector of 512 bytes ends with 10: a checksum salted with the file and the offset (4), the frame's number (4) and its count of sectors (2). A frame begins on a fresh page, and ends with a page of parity. New files are filled with stamped sectors. A `Position` counts payload only | Format 2, with two syncs |
+| `VouchedReads` | Frames between client and node | See the lease in [protocol.md](../../docs/protocol.md) | A follower confirms the read |
+| `LinkCounts`, `LinkCredit` | The heartbeat, as kind 64 | After the fields of 0.2.0, one record for each loop: bytes received, processed and synced on that loop's link, and the byte up to which the peer may send. All count from the link's last handshake, and never fall, so a lost heartbeat costs nothing. Raft's frames repeat the last of them, since credit cannot wait 200 ms. Until credit is built there is only [a count of messages](behind-or-stuck.md) | A fixed window |
+| `RangeLoops` | The descriptor, tag 1; the hello; the directory | A lane from 0 to 15, the same on all replicas. A node runs lane L in loop L mod its number of loops. It changes by an entry in the range's log, and a split's parts begin in their parent's. The hello of a Raft link names its lanes | Lane 0, and one loop |
+| `FiveReplicas` | The descriptor, tag 2 | The number of voters that the range should have: 3 or 5. A descriptor may then list up to six replicas. A move without a target only removes | 3 |
+| `LogOnlyVoter` | The descriptor, tag 3; one kind of message | The ID of the one voter that has no data. The message carries the tail of its log to a voter that has | None lacks data |
+| `Transactions` | A request with a new op; kinds of entry from 32 | `Key` is the first key, which routes it, and `Value` is a section: the conditions, and then the writes, each encoded as an entry encodes one. So sessions, stamps, forwarding and retries see one ordinary write | Refused as unsupported |
+| `TypedValues` | The header of a stored value | The eight bytes after the marker are a deadline, which is never negative. If their top bit is set, one byte of type follows them. Type 0 is a string, and is never written | A string |
+
+**The descriptor grows once.** Bit 6 of the move's priority, which 0.2.0 refuses, says that a section follows: pairs of a tag and a number, by rising tag, without those that are zero. An unknown tag is an error.
+
+## What else was considered
+| Choice | The other way | Why not |
+|---|---|---|
+| Tags in the descriptor | A new layout with three fixed fields | Every range pays for them in each map, report and route, a million times, and a merge would need a fourth. With tags, most ranges pay three bytes for their lane |
+| Unknown tags are errors | Skip them | A node that drops "this voter has no data" when it rewrites a descriptor can lose a write |
+| A lane in the descriptor | The range's ID modulo the loops | A split's parts would be born in another loop's log, and a hot range could never be moved off a busy loop |
+| Sixteen lanes | The loop's own number | Nodes with different cores have different numbers of loops |
+| A transaction inside one write's value | A request with a list of keys | Routing, sessions, chains and admission would each need a second path |
+| The deadline's top bit | A header on every value | Every stored value would have to be rewritten, and a plain put would pay for it |
+| Counts that only rise | Grants of so many more bytes | A lost or repeated grant changes the window for good |
