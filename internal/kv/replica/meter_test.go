@@ -40,3 +40,18 @@ func TestMeter(t *testing.T) {
 		}
 	}
 }
+
+// A job that sweeps the keys is in each range for a moment. What is reported of it must add up to what it did.
+func TestAMeterCountsABurstOnce(t *testing.T) {
+	const burst = 50_000
+	now := clock.Time(meterPeriod)
+	m, reported := meter{since: now, writes: burst}, 0.0
+	for !m.idle() {
+		now = now.Add(meterPeriod)
+		m.endPeriod(now, 0)
+		reported += m.now.writesPerS * meterPeriod.Seconds()
+	}
+	if reported != burst {
+		t.Errorf("%d writes were reported as %.0f", burst, reported)
+	}
+}
