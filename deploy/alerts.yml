@@ -44,6 +44,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} ranges have fewer than three voters that keep up. `drover moves` says why they are not repaired."
+      - alert: DroverRangesCrowded
+        expr: max by (job) (drover_cluster_ranges_crowded) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} ranges have too many voters in one zone, and its loss may take them down. Stop no zone until `drover wait` returns."
       - alert: DroverVotersMissing
         expr: max by (job, node, reason) (drover_cluster_voters_missing) > 0
         for: 2m

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -130,7 +131,7 @@ func moveSummary(m api.MoveCounts, fromPlanner bool) string {
 		text += fmt.Sprintf(", %d stuck", m.Stuck)
 	}
 	if m.ReplicasMoved > 0 {
-		text += fmt.Sprintf("; %.0f%% of the replicas and %.0f%% of the requests have moved", 100*m.ReplicasMoved, 100*m.RequestsMoved)
+		text += fmt.Sprintf("; %.0f%% of the replicas and %.0f%% of the requests have moved", math.Floor(100*m.ReplicasMoved), math.Floor(100*m.RequestsMoved))
 	}
 	if m.SecondsLeft > 0 {
 		text += fmt.Sprintf("; about %v left", seconds(m.SecondsLeft))

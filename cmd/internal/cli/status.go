@@ -54,10 +54,14 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
+const tooFewNodes = "the cluster has fewer than three nodes, so the loss of any one stops it"
+
 func printStatus(w io.Writer, s api.Status) {
 	health := "healthy"
 	if !s.Settled() {
 		health = unsettled(s)
+	} else if s.Small {
+		health = "serving, but " + tooFewNodes
 	}
 	balance := "even"
 	if !s.Even {
@@ -80,6 +84,9 @@ func printStatus(w io.Writer, s api.Status) {
 		}
 		fmt.Fprintln(w, "         Start any missing node with its directory. If the disks are gone for good, see `drover recover --help`")
 	}
+	if s.Crowded > 0 {
+		fmt.Fprintln(w, "         The loss of a zone may take those ranges down: let `drover wait` return before you stop one")
+	}
 	if s.RestoreInDoubt {
 		fmt.Fprintf(w, "Restore  perhaps unfinished, of backup %s, which a recovery could not tell: if `drover restore` had succeeded, run `drover restore --dismiss`, and otherwise restore into a new cluster\n", s.Restoring)
 	} else if s.Restoring != "" {
@@ -95,6 +102,9 @@ func printStatus(w io.Writer, s api.Status) {
 		if n.Damage.Warning != "" {
 			fmt.Fprintf(w, "Warning  %v: %s\n", n.ID, n.Damage.Warning)
 		}
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "Warning  %s\n", warning)
 	}
 	for _, r := range s.Recoveries {
 		fmt.Fprintf(w, "Earlier  %s\n", describeRecovery(r))
@@ -117,7 +127,7 @@ func printStatus(w io.Writer, s api.Status) {
 			state += ", nearly full"
 		}
 		data := reportedSize(n.Bytes, n.Replicas > 0 && (s.Planner == 0 || n.State == api.Suspect || n.State == api.Dead))
-		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, data, rate(n.WritesPerS), rate(n.ReadsPerS), n.Version)
+		t.row(n.ID, n.Addr, cmp.Or(printable(n.Zone), "-"), state, n.Replicas, n.Leaders, data, rate(n.WritesPerS), rate(n.ReadsPerS), n.Version)
 	}
 	t.Flush()
 }
@@ -143,6 +153,9 @@ func unsettled(s api.Status) string {
 	}
 	if len(named) > 0 {
 		text += " (" + strings.Join(named, ", ") + ")"
+	}
+	if s.Crowded > 0 {
+		text += fmt.Sprintf(", %d with too many voters in one zone", s.Crowded)
 	}
 	if s.Waiting > 0 {
 		text += fmt.Sprintf(", %d replicas waiting for a copy", s.Waiting)
@@ -272,7 +285,7 @@ func waitCommand() *cobra.Command {
 	var timeout time.Duration
 	cmd := adminCommand(&cobra.Command{
 		Use:     "wait",
-		Short:   "Wait until every range has a leader and three voters that keep up",
+		Short:   "Wait until every range has a leader and all its voters, in as many zones as they can be",
 		Example: "  drover wait --even --timeout 2h    after adding nodes",
 		Args:    ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
@@ -287,6 +300,9 @@ func waitCommand() *cobra.Command {
 			}
 			return "", nil
 		})
+		if err == nil && last.Small {
+			fmt.Printf("Every range serves, but %s.\n", tooFewNodes)
+		}
 		if err == nil && even {
 			for _, excuse := range last.Excused {
 				fmt.Printf("Even, apart from the nodes that are %s.\n", excuse)

@@ -28,12 +28,20 @@ type Status struct {
 	// Stale says why the figures may be old or partial; empty when they are not.
 	Stale string `json:"stale,omitempty"`
 
-	// Ranges counts user ranges, and so do the figures of Nodes. Unavailable and
-	// UnderReplicated also count the system range.
+	// Warnings are about what an operator may have set up by mistake, and say what to do.
+	Warnings []string `json:"warnings,omitempty"`
+
+	// Ranges counts user ranges, and so do the figures of Nodes. Unavailable,
+	// UnderReplicated and Crowded also count the system range.
 	Ranges          int `json:"ranges"`
 	Unavailable     int `json:"unavailable"`      // No leader, no live majority, or no commit while writes wait.
 	UnderReplicated int `json:"under_replicated"` // Fewer than three voters that keep up.
+	Crowded         int `json:"crowded"`          // Not in as many zones as they can be.
 	Waiting         int `json:"waiting"`          // Replicas on live nodes that have lost their data, and wait for a copy.
+
+	// Small says that the cluster has only one node or two, and has lost none, and that every range has a
+	// voter that keeps up on each. They all count as UnderReplicated, but there is nothing to wait for.
+	Small bool `json:"small,omitempty"`
 
 	// Unhealed counts the ranges that a recovery has rebuilt, and that have yet to get three voters.
 	Unhealed int `json:"unhealed,omitempty"`
@@ -69,9 +77,9 @@ func DecodeRestore(value []byte) (r RestoreRecord) {
 	return r
 }
 
-// Settled reports whether every range is known to have a leader and three voters that keep up.
+// Settled reports whether every range is known to have a leader and all its voters, which keep up, in as many zones as they can be.
 func (s Status) Settled() bool {
-	return s.Stale == "" && s.Ranges > 0 && s.Unavailable == 0 && s.UnderReplicated == 0 && s.Waiting == 0
+	return s.Stale == "" && s.Ranges > 0 && s.Unavailable == 0 && (s.UnderReplicated == 0 || s.Small) && s.Crowded == 0 && s.Waiting == 0
 }
 
 // MoveCounts is the progress of replica moves. Done and Abandoned count from
@@ -114,11 +122,15 @@ type Node struct {
 
 	Version version.Version `json:"version"` // Of the binary that it runs, or last ran.
 
-	// A node that is suspect or dead leads nothing and serves nothing, whatever it last reported.
+	// InPlaceOf are the stores whose address it took when it came up empty, while ranges still count on them.
+	InPlaceOf []ranges.NodeID `json:"in_place_of,omitempty"`
+
+	// A node that is suspect or dead leads nothing, and a silent one serves nothing, whatever it last reported.
+	// Replicas includes those that are still being copied to it, and Bytes does not.
 	Replicas   int     `json:"replicas"`
 	Leaders    int     `json:"leaders"`
 	Bytes      int64   `json:"bytes"`
-	WritesPerS float64 `json:"writes_per_s"` // Of the ranges that it leads.
+	WritesPerS float64 `json:"writes_per_s"` // The requests that it answered in its last second.
 	ReadsPerS  float64 `json:"reads_per_s"`
 
 	// Missing is how many of its voters do not keep up, the system range's included.

@@ -146,6 +146,8 @@ func (o *Operator) checkNodes(ctx context.Context, m api.MoveRequest) error {
 		return api.Errorf(api.Refused, "%v is %s, so it takes no replicas: pick a live node", m.To, to.State)
 	} else if to.Full {
 		return api.Errorf(api.Refused, "the disk of %v is nearly full: pick another node", m.To)
+	} else if len(to.InPlaceOf) > 0 {
+		return api.Errorf(api.Refused, "%v came up empty in the place of %v, whose volume may only be missing: pick another node, or let `drover wait` return first", m.To, to.InPlaceOf[0])
 	}
 	return nil
 }

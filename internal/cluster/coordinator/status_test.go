@@ -19,7 +19,7 @@ func (r *rig) unavailable() []ranges.Report {
 func TestASilentNodeShowsNoWork(t *testing.T) {
 	r := newRig(t)
 	r.reports[2].Loads = []report.Load{{Range: ranges.FirstRange, Leads: true, Bytes: 9, WritesPerS: 100, ReadsPerS: 200}}
-	r.reports[2].Vitals.CPU = 3
+	r.reports[2].Vitals.CPU, r.reports[2].Vitals.Write[0], r.reports[2].Vitals.Read[0] = 3, 100, 200
 	r.pass(time.Second)
 	if n := r.status().Nodes[1]; n.Leaders != 1 || n.WritesPerS != 100 || n.CPU != 3 || len(r.unavailable()) != 0 {
 		t.Fatalf("while it reports: %+v, and %+v are unavailable", n, r.unavailable())
@@ -76,5 +76,20 @@ func TestAnEvenClusterNamesTheNodeThatItExcuses(t *testing.T) {
 	r.pass(time.Second)
 	if s := r.status(); !s.Even || len(s.Excused) != 1 || s.Excused[0] != "slow: n3" {
 		t.Errorf("with a slow node: %q, with %q excused", s.Uneven, s.Excused)
+	}
+}
+
+// The ranges' rates are smoothed for the planner, and so add up to more than was served while a job sweeps the keys.
+func TestRequestsASecondAreThoseThatTheNodesCounted(t *testing.T) {
+	r := newRig(t)
+	r.reports[2].Loads = []report.Load{{Range: ranges.FirstRange, Leads: true, WritesPerS: 260, ReadsPerS: 520}}
+	r.reports[2].Vitals.Write[5], r.reports[2].Vitals.Read[5], r.reports[3].Vitals.Read[9] = 100, 150, 50
+	r.pass(time.Second)
+	r.Sample()
+	if n := r.status().Nodes; n[1].WritesPerS != 100 || n[1].ReadsPerS != 150 || n[2].ReadsPerS != 50 {
+		t.Errorf("the nodes are %+v", n)
+	}
+	if s := r.History.Timeline()[0]; s.WritesPerS != 100 || s.ReadsPerS != 200 {
+		t.Errorf("the sample is %+v", s)
 	}
 }

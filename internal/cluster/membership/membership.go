@@ -53,6 +53,9 @@ type Member struct {
 	Dead bool `json:"dead,omitempty"`
 	// Displaced is Dead because another store has its address.
 	Displaced bool `json:"displaced,omitempty"`
+	// Successor says that it joined, empty, at an address where another store was listed, and is still there.
+	// A planner of 0.2.0 drops it, and the store is then an ordinary one.
+	Successor bool `json:"successor,omitempty"`
 	// Retired is Dead for good, because its disk cannot be trusted or a recovery has barred it.
 	Retired  bool `json:"retired,omitempty"`
 	Draining bool `json:"draining,omitempty"`
@@ -144,10 +147,12 @@ func (r *List) Register(token Token, contact Contact) ranges.NodeID {
 	if !ok {
 		known.ID = r.NextNode
 		r.NextNode++
-		r.Members = append(r.Members, Member{ID: known.ID, Token: token})
+		taken := slices.ContainsFunc(r.Members, func(m Member) bool { return m.Addr == contact.Addr })
+		r.Members = append(r.Members, Member{ID: known.ID, Token: token, Contact: contact, Successor: taken})
 	}
 	for i := range r.Members {
 		if m := &r.Members[i]; m.ID == known.ID {
+			m.Successor = m.Successor && m.Addr == contact.Addr
 			m.Contact, m.Dead, m.Displaced = contact, m.Retired, false
 			m.Removed = m.Removed && m.Leaving()
 		} else if m.Addr == contact.Addr {
@@ -155,6 +160,20 @@ func (r *List) Register(token Token, contact Contact) ranges.NodeID {
 		}
 	}
 	return known.ID
+}
+
+// Small reports whether the cluster has too few nodes for a range's replicas, even with those that it has lost.
+func (r *List) Small() bool {
+	var addrs []string
+	for _, m := range r.Members {
+		if !slices.Contains(addrs, m.Addr) {
+			addrs = append(addrs, m.Addr)
+		}
+		if len(addrs) >= ranges.Copies {
+			return false
+		}
+	}
+	return true
 }
 
 // MustRegister reports whether a store that is running at contact should register again,

@@ -85,7 +85,7 @@ func (p *Planner) checkPeers() error {
 
 func (p *Planner) checkSummary() error {
 	unavailable, underReplicated, unhealed, crowded, gaps := p.unavailable, p.underReplicated, p.unhealed, p.crowded, p.gaps
-	unjudged := p.unjudged
+	unjudged, exposed := p.unjudged, p.exposed
 	for _, ri := range p.ranges {
 		if ri.unjudged {
 			unjudged--
@@ -100,12 +100,13 @@ func (p *Planner) checkSummary() error {
 			unhealed--
 		}
 		crowded[ri.crowding]--
+		exposed[ri.exposure]--
 		gaps -= gap(ri.Desc)
 	}
-	crowded[0] = 0 // It is only ever counted down, by ranges that are classified for the first time.
-	if unavailable != 0 || underReplicated != 0 || unhealed != 0 || unjudged != 0 || crowded != [len(crowded)]int{} || gaps != 0 {
-		return fmt.Errorf("the summary is off by %d unavailable, %d under-replicated, %d unhealed, %d unjudged, %v crowded and %#x in gaps",
-			unavailable, underReplicated, unhealed, unjudged, crowded, gaps)
+	crowded[0], exposed[0] = 0, 0 // These are only ever counted down, by ranges that are classified for the first time.
+	if unavailable != 0 || underReplicated != 0 || unhealed != 0 || unjudged != 0 || crowded != [len(crowded)]int{} || exposed != crowded || gaps != 0 {
+		return fmt.Errorf("the summary is off by %d unavailable, %d under-replicated, %d unhealed, %d unjudged, %v crowded, %v exposed and %#x in gaps",
+			unavailable, underReplicated, unhealed, unjudged, crowded, exposed, gaps)
 	}
 	return nil
 }
@@ -123,8 +124,8 @@ func (p *Planner) checkTotals() error {
 		return errors.New("the planner's totals are not the sum of its ranges")
 	}
 	for _, n := range p.nodes {
-		if n.held != (weight{}) || n.planned != (weight{}) || !n.busiest[requests].empty() || !n.busiest[writes].empty() ||
-			n.writes|n.reads|n.receiving|n.sending|n.reserved != 0 || n.incoming|n.outgoing|n.transfers != 0 {
+		if n.held != (weight{}) || n.arriving != (weight{}) || n.planned != (weight{}) || !n.busiest[requests].empty() || !n.busiest[writes].empty() ||
+			n.receiving|n.sending|n.reserved != 0 || n.incoming|n.outgoing|n.transfers != 0 {
 			return fmt.Errorf("the totals of %v are not the sum of its ranges", n.ID)
 		}
 	}

@@ -13,7 +13,7 @@ func TestEachBrokenInvariantIsFound(t *testing.T) {
 		"a wrong queue":            func(_ *Planner, ri *rangeInfo) { ri.queue = parked },
 		"a peer counted twice":     func(_ *Planner, ri *rangeInfo) { ri.nodes[0].link(ri.nodes[1], +1) },
 		"an uncounted outage":      func(_ *Planner, ri *rangeInfo) { ri.unavailable = true },
-		"a change outside change":  func(_ *Planner, ri *rangeInfo) { ri.ReadsPerS++ },
+		"a change outside change":  func(_ *Planner, ri *rangeInfo) { ri.Bytes++ },
 		"a window that has leaked": func(_ *Planner, ri *rangeInfo) { ri.nodes[0].receiving++ },
 	} {
 		m := newModel(t, 1)

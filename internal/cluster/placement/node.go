@@ -68,11 +68,11 @@ type node struct {
 	inherited clock.Time    // Since when an earlier planner found voters missing here, or zero.
 	unproven  unprovenVoter // See longestUnproven.
 
-	held          weight           // What it has now, as reported.
-	writes, reads int64            // In thousandths of a request a second, as integers, so that sums do not drift.
-	planned       weight           // What it will have once all pending and follow-up operations are done.
-	peers         []peer           // Its peers once those are done.
-	busiest       [kinds]histogram // Of its planned ranges, by their traffic.
+	held     weight           // What it has now, as reported.
+	arriving weight           // The part of held that is still being copied to it.
+	planned  weight           // What it will have once all pending and follow-up operations are done.
+	peers    []peer           // Its peers once those are done.
+	busiest  [kinds]histogram // Of its planned ranges, by their traffic.
 
 	share       float64 // How many replicas it should have.
 	leaderShare float64
@@ -99,7 +99,7 @@ type peer struct {
 // member reports whether n is meant to hold replicas.
 func (n *node) member() bool { return n.known && n.Health != Dead && !n.Draining }
 
-// accepts reports whether n can take replicas other than for repair.
+// accepts reports whether n is up, and has the room to take replicas other than for repair.
 func (n *node) accepts() bool { return n.member() && n.Health == Live && !n.Room.NearlyFull() }
 
 // hasRoom reports whether n's disk would accept a move of ri.
@@ -108,7 +108,7 @@ func (n *node) hasRoom(ri *rangeInfo, priority ranges.Priority) bool {
 }
 
 // takesForBalance reports whether n should take a replica for the sake of balance.
-func (n *node) takesForBalance() bool { return n.accepts() && !n.Slow }
+func (n *node) takesForBalance() bool { return n.accepts() && !n.Slow && !n.Provisional }
 
 // leads reports whether n is meant to hold leaders.
 func (n *node) leads() bool { return n.member() && n.Health == Live && !n.Slow }

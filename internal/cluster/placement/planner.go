@@ -26,7 +26,7 @@ const (
 //
 // Invariants, which CheckInvariants checks along with those of rangeInfo:
 //  1. nodes is sorted by ID, and holds the same nodes as byID.
-//  2. unavailable, underReplicated, unhealed, unjudged, crowded and gaps are the sums over all ranges.
+//  2. unavailable, underReplicated, unhealed, unjudged, crowded, exposed and gaps are the sums over all ranges.
 type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
@@ -40,8 +40,9 @@ type Planner struct {
 	zoneLimit int // The most replicas of a range that belong in one zone.
 	keptLimit int // See reviewKeptLimit. Zero if there is none.
 
-	// crowded[n] counts the ranges that have at most n replicas in any zone, and n in one.
-	crowded [ranges.Copies + 1]int
+	// crowded[n] counts the ranges that will have at most n replicas in any zone, and n in one, once
+	// their moves are done. exposed[n] counts those that would lose n voters with a zone as they are.
+	crowded, exposed [ranges.Copies + 1]int
 
 	// gaps is the sum of the hashes of all starts, less that of all ends. They
 	// cancel when the spans tile the key space.
@@ -49,6 +50,7 @@ type Planner struct {
 	wasComplete bool // All ranges have been reported. Until then, totals are too partial to balance on.
 	paused      bool
 	overloaded  bool
+	outage      bool // Some range was unavailable when this call of Plan began.
 
 	deadAfter    time.Duration
 	inheritUntil clock.Time
@@ -218,7 +220,7 @@ func (p *Planner) userRanges() float64 {
 
 func (p *Planner) complete() bool { return p.gaps == 0 && p.userRanges() > 0 }
 
-// SetPaused stops or resumes all moves but repairs. Moves that have begun finish, and
+// SetPaused stops or resumes all moves but those that make up for a lost replica. Moves that have begun finish, and
 // leaders still leave slow and draining nodes.
 func (p *Planner) SetPaused(paused bool) { p.paused = paused }
 
@@ -247,6 +249,9 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	p.followProgress()
 	p.serve(evictingLeader, p.evictLeader)
 	p.serve(repairing, p.replace)
+	if p.wasComplete && !p.paused {
+		p.serve(separating, p.replace)
+	}
 	if !p.paused {
 		p.serve(draining, p.replace)
 	}
@@ -268,13 +273,14 @@ func (p *Planner) PlanRepairs(now clock.Time) []Operation {
 	p.chooseZoneLimit()
 	p.divideShares()
 	p.serve(repairing, func(ri *rangeInfo) {
-		from, priority, reason := p.neededMove(ri)
+		need := p.neededMove(ri)
 		if ri.unavailable || ri.reportedBy != ri.leader { // Its size must be known.
 			return
 		}
-		to := p.chooseReplacementTarget(ri, from, priority)
-		if h := (hop{from, to}); to != nil && to.takesForBalance() && p.allowsMeanwhile(&ri.nodes, h) && !ri.cutOff(to, from) && ri.fitsWindows(h, priority) {
-			p.scheduleMove(ri, priority, reason, h)
+		h := hop{need.from, p.chooseReplacementTarget(ri, need)}
+		if h.to != nil && h.to.accepts() && !h.to.Slow && !ri.nodes.staked(h) &&
+			p.allowsMeanwhile(&ri.nodes, h) && !ri.cutOff(h.to, h.from) && ri.fitsWindows(h, need.claim()) {
+			p.scheduleMove(ri, need.priority(), need.reason, h)
 		}
 	})
 	return p.ops

@@ -44,7 +44,7 @@ type rangeInfo struct {
 
 	unavailable, underReplicated bool  // As counted in the Summary.
 	unhealed                     bool  // Likewise.
-	crowding                     uint8 // As counted in Planner.crowded, or zero.
+	crowding, exposure           uint8 // As counted in Planner.crowded and Planner.exposed, or zero.
 	queue                        queueID
 	element                      *list.Element
 }
@@ -97,6 +97,16 @@ func (ri *rangeInfo) goal() (nodes nodeSet, leader *node) {
 	return nodes, leader
 }
 
+// receiver returns the node to which ri is being copied, or nil.
+func (ri *rangeInfo) receiver() *node {
+	for i, r := range ri.Desc.Replicas {
+		if r.ID == ri.Desc.Move.Target && r.Role == ranges.Learner {
+			return ri.nodes[i]
+		}
+	}
+	return nil
+}
+
 // cost returns how much of a window a move of ri takes up.
 func (ri *rangeInfo) cost() int64 { return max(ri.Bytes, leastMoveBytes) }
 
@@ -136,6 +146,7 @@ func (p *Planner) account(ri *rangeInfo, sign int64) nodeSet {
 	if ri != p.system {
 		ri.addTo(ri.nodes, ri.leader, sign, func(n *node) *weight { return &n.held })
 		ri.addTo(goal, leader, sign, func(n *node) *weight { return &n.planned })
+		ri.addTo(nodeSet{ri.receiver()}, nil, sign, func(n *node) *weight { return &n.arriving })
 		p.sizes.add(bucketOf(ri.Bytes), sign)
 		for k := range kinds {
 			p.byTraffic[k].add(ri.buckets[k], sign)
@@ -146,10 +157,6 @@ func (p *Planner) account(ri *rangeInfo, sign int64) nodeSet {
 		if leader != nil {
 			leader.busiest[requests].add(ri.buckets[requests], sign)
 		}
-	}
-	if ri.leader != nil {
-		ri.leader.writes += sign * int64(1000*ri.WritesPerS)
-		ri.leader.reads += sign * int64(1000*ri.ReadsPerS)
 	}
 	for _, h := range ri.followUps {
 		h.to.reserved += sign * ri.cost()

@@ -97,7 +97,9 @@ func TestZonesAreKeptApartOnceTheyAreLargeEnough(t *testing.T) {
 	m.SetPaused(false)
 	m.settle(time.Hour)
 	m.wantZonesApart(1)
-	if i := slices.IndexFunc(m.history, func(o Operation) bool { return o.Priority != ranges.Balance }); i >= 0 {
+	if i := slices.IndexFunc(m.history, func(o Operation) bool {
+		return (o.Priority == ranges.Repair) != (o.Reason == "too many replicas in one zone") || o.Priority == ranges.Drain
+	}); i >= 0 {
 		t.Fatal(m.history[i])
 	}
 }

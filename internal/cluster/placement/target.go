@@ -35,12 +35,12 @@ func (p *Planner) wantsReplica(n *node) bool {
 	return n.takesForBalance() && n.surplus() < -slack
 }
 
-// chooseReplacementTarget returns the best node to replace ri's replica on from, or nil if no node
-// can. If from is nil, the move only adds a replica.
-func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ranges.Priority) (best *node) {
+// chooseReplacementTarget returns the best target for a move that ri needs, or nil if no node will do.
+func (p *Planner) chooseReplacementTarget(ri *rangeInfo, need need) (best *node) {
+	from, priority := need.from, need.claim()
 	// A third copy matters more than where it is, so one that is missing may
 	// go to a crowded zone, and is moved on when that becomes possible.
-	missing := from == nil || p.lost(ri, from)
+	missing := need.queue == repairing
 	p.visits += len(p.nodes) / 16
 	least := math.Inf(1)
 	for _, n := range p.nodes {
@@ -48,7 +48,10 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ra
 		if !n.member() || n.Health != Live || ri.nodes.has(n) || !missing && !p.allowsMeanwhile(&ri.nodes, h) {
 			continue
 		}
-		if n.Slow && priority != ranges.Repair && !from.Draining {
+		if n.Slow && need.priority() != ranges.Repair && !from.Draining {
+			continue
+		}
+		if n.Provisional && !missing || p.outage && ri.nodes.staked(h) {
 			continue
 		}
 		if !n.hasRoom(ri, priority) {
@@ -61,6 +64,7 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ra
 		busy := !ri.fitsWindows(h, priority)
 		objections := [...]bool{
 			slices.Contains(ri.abandoned, n), // A repair or a drain of this range has come to nothing there.
+			ri.nodes.staked(h),
 			n.Room.NearlyFull(),
 			!p.allows(&ri.nodes, h), // Its zone would hold too many of the range's replicas.
 			!p.allowsMeanwhile(&ri.nodes, h),

@@ -125,8 +125,54 @@ func (p *Planner) countCrowding(ri *rangeInfo) {
 	ri.crowding = uint8(most)
 }
 
-// whyCrowded says why zones are kept apart less than their number allows, if they are.
-func (p *Planner) whyCrowded() string {
+// countExposure notes the most voters that ri would lose with one zone. In the middle of a move
+// it needs a majority of both its sets of voters, so the worse set counts.
+func (p *Planner) countExposure(ri *rangeInfo) {
+	most := 1
+	for _, n := range ri.nodes.all() {
+		if n.Zone == "" || n.Health == Dead {
+			continue
+		}
+		var before, after int
+		for i, r := range ri.Desc.Replicas {
+			if other := ri.nodes[i]; other.Zone != n.Zone || other.Health == Dead {
+				continue
+			}
+			if r.Role.InOldSet() {
+				before++
+			}
+			if r.Role.InNewSet() {
+				after++
+			}
+		}
+		most = max(most, before, after)
+	}
+	p.exposed[ri.exposure]--
+	ri.exposure = uint8(min(most, ranges.Copies))
+	p.exposed[ri.exposure]++
+}
+
+// overexposed returns how many ranges have more voters in one zone than the limit.
+func (p *Planner) overexposed() (count int) {
+	for _, n := range p.exposed[p.zoneLimit+1:] {
+		count += n
+	}
+	return count
+}
+
+// crowdedNode returns the node that ri can best do without in a zone where it has too many, or nil.
+func (p *Planner) crowdedNode(ri *rangeInfo) (from *node) {
+	for _, n := range ri.nodes.all() {
+		crowded := n.zone != nil && neighbours(&ri.nodes, hop{n, n}) >= p.zoneLimit
+		if crowded && (from == nil || n.surplus() > from.surplus()) {
+			from = n
+		}
+	}
+	return from
+}
+
+// WhyCrowded says why zones are kept apart less than their number allows, if they are.
+func (p *Planner) WhyCrowded() string {
 	if p.zoneLimit == leastZoneLimit(len(p.zones)) {
 		return ""
 	}

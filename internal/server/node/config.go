@@ -8,6 +8,7 @@ import (
 	"net"
 	"syscall"
 
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/net/certs"
 )
 
@@ -47,6 +48,10 @@ func (c Config) validate() error {
 	}
 	if _, _, err := net.SplitHostPort(c.Advertise); err != nil && c.Advertise != "" {
 		return fmt.Errorf("--advertise %q is not HOST:PORT", c.Advertise)
+	}
+	members, _ := membership.Load(c.Dir) // Without a list, no name is excused.
+	if err := membership.CheckZoneName(c.Zone, members); err != nil {
+		return err
 	}
 	if _, err := c.backupPlaces(); err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -37,6 +38,7 @@ var ErrRestart = errors.New("the node must start again")
 // Run runs a node until ctx ends, when it transfers its leaderships and returns
 // nil, or until it cannot go on. It sets the process's memory limits.
 func Run(ctx context.Context, cfg Config) error {
+	cfg.Zone = strings.TrimSpace(cfg.Zone)
 	if err := cfg.validate(); err != nil {
 		return err
 	}
