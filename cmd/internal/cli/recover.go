@@ -224,6 +224,10 @@ func describeFate(s api.DeadSpan) string {
 		return describeCopy(s) + "; a newer copy is damaged there"
 	case s.Remedy == api.Rebuilt:
 		return describeCopy(s)
+	case s.EmptyLeftover && s.Damaged:
+		return "nothing: a leftover has none of these keys, and a newer copy is damaged there"
+	case s.EmptyLeftover:
+		return "nothing: only a leftover has survived, which has none of these keys and may be of any age"
 	case s.Damaged:
 		return "nothing: every copy is damaged there"
 	}

@@ -46,7 +46,7 @@ type Recovery struct {
 	// Like Spans, they may have lost their latest writes.
 	Interrupted []DeadSpan `json:"interrupted,omitempty"`
 
-	Notes []string `json:"notes,omitempty"` // About kept files that could not be read.
+	Notes []string `json:"notes,omitempty"` // About kept files that could not be read, and volumes that may only be missing.
 
 	// Earlier are the recoveries that the cluster has had, and EarlierSpans the keys that they found dead.
 	// A command that is interrupted at its very end has not printed those, so the next one must.
@@ -90,6 +90,8 @@ type DeadSpan struct {
 	KeySpan
 	Remedy  Remedy `json:"remedy"`
 	Damaged bool   `json:"damaged,omitempty"` // Their best copy cannot be read here.
+	// EmptyLeftover says that their best copy is a leftover that has none of them, which counts as no copy.
+	EmptyLeftover bool `json:"empty_leftover,omitempty"`
 
 	// The copy from which they are rebuilt.
 	Node    ranges.NodeID  `json:"node,omitempty"`

@@ -57,6 +57,7 @@ var (
 	methodProbe     = method[[]ranges.RangeID, probeResult]{"probe", shortCall}
 	methodFence     = method[fenceRequest, none]{"fence", longCall}
 	methodInventory = method[inventoryRequest, inventory]{"inventory", longCall}
+	methodYields    = method[job, []bool]{"yields", longCall}
 	methodRebuild   = method[job, none]{"rebuild", longCall}
 	methodEntries   = method[entriesRequest, []entry]{"entries", longCall}
 	methodClose     = method[none, none]{"close", shortCall}

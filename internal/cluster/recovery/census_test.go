@@ -202,6 +202,8 @@ func (n *fencedNode) Call(ctx context.Context, addr string, req Request, timeout
 		return encode(probeResult{Working: []*ranges.Descriptor{{ID: ranges.SystemRange}}})
 	case methodInventory.name:
 		return encode(inventory{Copies: []plan.Copy{{Place: plan.Place{Node: 1}, Desc: n.desc}}})
+	case methodYields.name:
+		return encode([]bool{true})
 	}
 	return n.growingNode.Call(ctx, addr, req, timeout)
 }

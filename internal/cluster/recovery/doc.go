@@ -15,12 +15,13 @@
 //
 // A node also keeps the files of a store that it has retired, and its data from before damage. These
 // "kept files" are searched for copies too. census.go has step 1, and run.go drives the rest. survivor.go
-// has a node's side of steps 1 to 4, and inventory.go and rebuild.go its side of step 5.
+// has a node's side of steps 1 to 4, and inventory.go, leftovers.go and rebuild.go its side of step 5.
 //
 // It promises that:
 //
 //   - A key has one range at a time, provided that the lost stores stay stopped.
 //   - A working range that step 3 mistakes for dead loses nothing, since step 5 reads all its logs.
+//   - Keys of which only a leftover without any of them survives count as having no copy.
 //   - No step deletes a copy or a log. After an interruption, Run takes the same steps under the next number.
 //
 // Like package reporter, it starts no goroutine and reaches the world only through its Env and Host,

@@ -163,6 +163,16 @@ type inventory struct {
 	Notes  []string
 }
 
+// placeAt names the node of all copies and logs by its address.
+func (inv inventory) placeAt(addr string) {
+	for i := range inv.Copies {
+		inv.Copies[i].Addr = addr
+	}
+	for i := range inv.Logs {
+		inv.Logs[i].Addr = addr
+	}
+}
+
 func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (inventory, error) {
 	self, inv := s.host.Self(), new(inventory)
 	if self.ID != 0 {

@@ -39,13 +39,15 @@ func (s *Survivor) rebuild(ctx context.Context, j job) (none, error) {
 	if err := s.host.SaveReport(j.Report); err != nil {
 		return false, err
 	}
-	logs := map[ranges.RangeID][]plan.Log{}
-	for _, log := range j.Logs {
-		logs[log.Range] = append(logs[log.Range], log)
-	}
+	logs := byRange(j.Logs)
 	build := func(stretch plan.Stretch, system *systemJob) error {
 		b := &builder{Survivor: s, job: &j, logs: logs, system: system, from: stretch.From, changes: map[string]change{}}
-		state, err := b.open(ctx)
+		b.finish = b.install
+		var state *statemachine.State
+		err := s.onLoopDuring(ctx, j.Bar.Recovery, b.openStore)
+		if err == nil {
+			state, err = b.open()
+		}
 		if err == nil {
 			err = b.replay(ctx, state, stretch.Span)
 		}
@@ -67,6 +69,14 @@ func (s *Survivor) rebuild(ctx context.Context, j job) (none, error) {
 	return true, nil
 }
 
+func byRange(all []plan.Log) map[ranges.RangeID][]plan.Log {
+	logs := map[ranges.RangeID][]plan.Log{}
+	for _, log := range all {
+		logs[log.Range] = append(logs[log.Range], log)
+	}
+	return logs
+}
+
 // A builder rebuilds one stretch. It leaves the copy as it is: what the logs change is kept in
 // memory, and merged with the copy into a fresh space.
 type builder struct {
@@ -75,6 +85,10 @@ type builder struct {
 	logs   map[ranges.RangeID][]plan.Log
 	system *systemJob // Set if the stretch is the system range.
 
+	// finish is called for each range that the replay ends with, and the keys of the stretch that it has.
+	finish func(context.Context, *statemachine.State, ranges.Span) error
+
+	records []engine.Record // Of the copy.
 	db      engine.Engine
 	from    *plan.Copy // Nil if the stretch is to be empty.
 	data    reader     // Where the copy's keys are read.
@@ -89,31 +103,29 @@ type change struct {
 	index   ranges.Index // Of the entry that made it.
 }
 
-// open returns the state of the copy, which the caller may change.
-func (b *builder) open(ctx context.Context) (*statemachine.State, error) {
-	var records []engine.Record
-	err := b.onLoopDuring(ctx, b.job.Bar.Recovery, func(st *store.Store) error {
-		b.db = st.Engine()
-		state, err := b.inStore(st)
-		if state != nil {
-			b.data, records = b.db, state.Records()
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
+// openStore takes what the builder needs from the node's own store.
+func (b *builder) openStore(st *store.Store) error {
+	b.db = st.Engine()
+	state, err := b.inStore(st)
+	if state != nil {
+		b.data, b.records = b.db, state.Records()
 	}
+	return err
+}
+
+// open returns the state of the copy, which the caller may change. For a copy in the store, openStore comes first.
+func (b *builder) open() (*statemachine.State, error) {
 	if b.from == nil {
 		return statemachine.New(0, &ranges.Descriptor{}), nil // No range has this ID, and so no log.
 	}
 	home := engine.Home{Space: b.from.Space, Range: b.from.Desc.ID}
 	if b.from.Dir != "" {
 		b.data = archiveReader{&b.archives, b.from.Dir}
-		if err := b.archives.withData(b.from.Dir, func(data *openData) error { records = data.records[home]; return nil }); err != nil {
+		if err := b.archives.withData(b.from.Dir, func(data *openData) error { b.records = data.records[home]; return nil }); err != nil {
 			return nil, err
 		}
 	}
-	return statemachine.Load(home, records)
+	return statemachine.Load(home, b.records)
 }
 
 // inStore returns the state of the copy if that is in the node's own store. It fails unless the
@@ -131,13 +143,13 @@ func (b *builder) inStore(st *store.Store) (*statemachine.State, error) {
 	return nil, errChanged(b.from.Desc.ID)
 }
 
-// replay carries state to the end of the surviving logs, and installs its keys within span. After a
+// replay carries state to the end of the surviving logs, and finishes its keys within span. After a
 // split it does the same for each part, since each has a log and a clock of its own.
 func (b *builder) replay(ctx context.Context, state *statemachine.State, span ranges.Span) error {
 	id := state.Desc.ID
 	for _, segment := range plan.Replay(state.Desc, plan.Position{Index: state.Applied, Term: state.AppliedTerm}, b.logs[id]) {
 		for segment.First <= segment.Last {
-			entries, err := methodEntries.call(ctx, b.env, b.job.addressOf(segment.Node), entriesRequest{id, segment})
+			entries, err := methodEntries.call(ctx, b.env, b.job.addressOf(segment.Place), entriesRequest{id, segment})
 			if err != nil {
 				return err
 			}
@@ -155,11 +167,14 @@ func (b *builder) replay(ctx context.Context, state *statemachine.State, span ra
 			}
 		}
 	}
-	return b.install(ctx, state, span)
+	return b.finish(ctx, state, span)
 }
 
-func (j *job) addressOf(id ranges.NodeID) string {
-	return j.Survivors[slices.IndexFunc(j.Survivors, func(m membership.Member) bool { return m.ID == id })].Addr
+func (j *job) addressOf(place plan.Place) string {
+	if place.Addr != "" {
+		return place.Addr
+	}
+	return j.Survivors[slices.IndexFunc(j.Survivors, func(m membership.Member) bool { return m.ID == place.Node })].Addr
 }
 
 // applyAndFollow applies one entry, and replays each range that it splits off within span.

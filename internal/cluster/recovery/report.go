@@ -17,10 +17,12 @@ func (r *run) report(s *diagnosis) api.Recovery {
 		Survivors:      r.survivorIDs(), Working: len(s.working), Notes: s.Notes, Earlier: r.Members.Recoveries,
 	}
 	report.EarlierSpans, report.Interrupted = r.fencedBefore(s)
-	logs := map[ranges.RangeID][]plan.Log{}
-	for _, log := range s.Logs {
-		logs[log.Range] = append(logs[log.Range], log)
+	for _, succession := range r.Members.Successions() {
+		if slices.Contains(r.lost, succession.Old.ID) {
+			report.Notes = append(report.Notes, succession.Warning())
+		}
 	}
+	logs := byRange(s.Logs)
 	if s.dead.System {
 		report.System = new(describeStretch(plan.Stretch{From: s.system}, logs, true))
 	} else {
@@ -94,10 +96,13 @@ func (r *run) fatesOf(rest ranges.Spans) (fates []api.DeadSpan) {
 }
 
 func describeStretch(stretch plan.Stretch, logs map[ranges.RangeID][]plan.Log, allowEmpty bool) api.DeadSpan {
-	span := api.DeadSpan{KeySpan: api.KeySpanOf(stretch.Span), Remedy: api.Missing, Damaged: stretch.Damaged}
+	span := api.DeadSpan{KeySpan: api.KeySpanOf(stretch.Span), Remedy: api.Missing, Damaged: stretch.Damaged, EmptyLeftover: stretch.EmptyLeftover}
 	if c := stretch.From; c != nil {
 		span.Remedy, span.Node, span.Dir, span.Range, span.Bytes = api.Rebuilt, c.Node, c.Dir, c.Desc.ID, c.Bytes
 		span.Leftover = c.Leftover
+		if c.Addr != "" {
+			span.Dir += " at " + c.Addr
+		}
 		for _, segment := range plan.Replay(c.Desc, c.Applied, logs[c.Desc.ID]) {
 			span.Entries += int(segment.Last-segment.First) + 1
 		}

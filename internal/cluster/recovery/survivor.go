@@ -77,6 +77,7 @@ func NewSurvivor(env Env, host Host) *Survivor {
 	methodProbe.handle(s.handlers, s.probe)
 	methodFence.handle(s.handlers, s.fence)
 	methodInventory.handle(s.handlers, s.inventory)
+	methodYields.handle(s.handlers, s.yields)
 	methodRebuild.handle(s.handlers, s.rebuild)
 	methodEntries.handle(s.handlers, s.entries)
 	methodClose.handle(s.handlers, func(context.Context, none) (none, error) { s.archives.close(); return true, nil })

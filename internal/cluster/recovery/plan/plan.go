@@ -19,6 +19,7 @@ import (
 // A Place is where a copy or a log is.
 type Place struct {
 	Node ranges.NodeID
+	Addr string // Of a node that has no ID yet, and so only kept files.
 	Dir  string // Of files that were kept after damage or a retirement. Empty for the node's own store.
 
 	// Copied is the ID of a log that is not the range's own, but a copy of some of its entries. See store.RangeOfLog.
@@ -28,7 +29,8 @@ type Place struct {
 
 // compare puts first the place that is cheaper and safer to read.
 func (p Place) compare(other Place) int {
-	return cmp.Or(cmp.Compare(p.Dir, other.Dir), cmp.Compare(p.Node, other.Node), cmp.Compare(p.Copied, other.Copied), cmp.Compare(other.Part, p.Part))
+	return cmp.Or(cmp.Compare(p.Dir, other.Dir), cmp.Compare(p.Node, other.Node), cmp.Compare(p.Addr, other.Addr),
+		cmp.Compare(p.Copied, other.Copied), cmp.Compare(other.Part, p.Part))
 }
 
 // A Copy is the data of one replica, running or not. Like any applied state, it holds only what
@@ -62,6 +64,8 @@ type Stretch struct {
 
 	// Damaged says that a better copy than From holds these keys, but cannot be read.
 	Damaged bool
+	// EmptyLeftover says that From is nil because the best copy is a leftover that yields none of these keys.
+	EmptyLeftover bool
 }
 
 // Choose divides the dead keys into stretches, in order. It chooses for each key and not for each
