@@ -5,7 +5,9 @@ import (
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -48,4 +50,23 @@ func changesState(init ast.Stmt) bool {
 		}
 	}
 	return false
+}
+
+// A plain `go test` skips a test that calls needsCores, and .ci/run finds it by that line. Elsewhere, the call would have it run nowhere.
+func TestNeedsCoresIsTheFirstLineOfATest(t *testing.T) {
+	paths, err := filepath.Glob("../../internal/testing/e2e/*_test.go")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d files: %v", len(paths), err)
+	}
+	proper := regexp.MustCompile(`(?m)^func needsCores\(|^(//gate:(race|disk)\n)*func Test\w+\(t \*testing.T\) \{.*\n\tneedsCores\(t, [1-9]\d?\)`)
+	stray := regexp.MustCompile(`(?m)^(.*needsCores\(|//gate:).*`)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, line := range stray.FindAll(proper.ReplaceAll(text, nil), -1) {
+			t.Errorf("%s: %q is out of place: see Tests in CONTRIBUTING.md", path, line)
+		}
+	}
 }
