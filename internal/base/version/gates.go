@@ -4,6 +4,9 @@ package version
 const (
 	// LinkCounts has heartbeats say how far the sender has got with the receiver's messages.
 	LinkCounts = V0_3
+
+	// Receipts has entries carry readings of their range's clock. Logs and range states then keep track of those, and replicas tell their ages.
+	Receipts = V0_3
 )
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.

@@ -25,7 +25,6 @@ const (
 	lockFile      = "LOCK"
 	identityFile  = "identity.json"
 	sightingsFile = "sightings.json"
-	lullsFile     = "lulls.json" // Within storeDir.
 	bootsFile     = "peer-boots.json"
 	storeDir      = "store"
 	asidePrefix   = "set-aside-"
@@ -200,18 +199,6 @@ func (d *Dir) SaveSightings(seen Sightings) error {
 	d.savedBoots = latest
 	return nil
 }
-
-// LoadLulls returns what was last saved, if anything. It is set aside with the store.
-func (d *Dir) LoadLulls() (encoded []byte, err error) {
-	err = readFile(d.PartPath(lullsFile), &encoded)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return encoded, err
-}
-
-// SaveLulls durably keeps how long the store's ranges have been quiet. Calls must not overlap.
-func (d *Dir) SaveLulls(encoded []byte) error { return writeFile(d.PartPath(lullsFile), encoded) }
 
 // knownBoots changes whenever a Sighting's boots do. At their limit, boots that fill a gap push out the first.
 type knownBoots struct {

@@ -240,6 +240,10 @@ func (r *record) append(b []byte) []byte {
 	if r.kind.isRelocation() {
 		b = codec.AppendBool(b, r.resumes)
 	}
+	if len(r.state.Receipt) > maxReceiptBytes {
+		panic("raftlog: a receipt is too long")
+	}
+	b = append(b, r.state.Receipt...)
 	b[start] = byte(len(b) - start)
 	return b
 }
@@ -268,6 +272,7 @@ func readRecord(b []byte) (rec record, size int, ok bool) {
 	if rec.kind.isRelocation() {
 		rec.resumes = r.Bool()
 	}
+	rec.state.Receipt = string(r.Rest())
 	return rec, size, r.Close() == nil && rec.kind <= relocatedRecord
 }
 

@@ -15,6 +15,9 @@ type State struct {
 	Term    ranges.Term
 	Vote    ranges.ReplicaID
 	Commit  ranges.Index // As last appended, so it may be below Truncated.
+
+	// Receipt is up to maxReceiptBytes that mean nothing to the log. Version 0.2.0 cannot read a record that has any.
+	Receipt string
 }
 
 // A Group is one range's share of the Log. Every change can be read at once, and is

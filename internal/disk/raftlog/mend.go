@@ -7,7 +7,8 @@ import (
 
 const (
 	// maxRecordBytes bounds the fields of a record.
-	maxRecordBytes = 80
+	maxRecordBytes  = 80 + maxReceiptBytes
+	maxReceiptBytes = 64
 
 	// A flipped bit that changes how a frame parses shows within so many records.
 	suspectRecords = 3

@@ -162,15 +162,15 @@ func (r *Replica) age(req *wire.Request, now clock.Time) time.Duration {
 }
 
 // localMillisecond is how far this node's clock must advance for the range's to gain
-// a millisecond. It allows for this node's clock being 1% fast.
+// a millisecond. It allows for this node's clock being 0.05% fast, which is five times the tolerance of a cheap crystal.
 func localMillisecond() time.Duration {
 	switch {
 	case mutant.On("expiry-clock-has-no-margin"):
 		return time.Millisecond
 	case mutant.On("expiry-clock-has-wide-margin"):
-		return time.Millisecond + time.Millisecond/32
+		return time.Millisecond + time.Millisecond/100
 	}
-	return time.Millisecond + time.Millisecond/100
+	return time.Millisecond + time.Millisecond/2000
 }
 
 // takeElapsed returns how far an entry that is proposed at now advances the range's clock.
@@ -188,7 +188,6 @@ func (r *Replica) noteClocked() {
 	if (r.lead == nil || !r.lead.serving) && !mutant.On("clock-counts-time-twice") && !mutant.On("expiry-catches-up-lost-time") {
 		r.clockedAt = r.env.Now()
 	}
-	r.clockedBy = r.state.Applied
 }
 
 // forgetIfIdle has a range that takes no writes drop all its sessions, by one empty batch
@@ -224,7 +223,11 @@ func (r *Replica) proposeClockEntry() {
 }
 
 func (r *Replica) timing(now clock.Time) statemachine.Timing {
-	return statemachine.Timing{Elapsed: r.takeElapsed(now), Retention: r.retention()}
+	t := statemachine.Timing{Elapsed: r.takeElapsed(now), Retention: r.retention()}
+	if r.keepsReceipts() {
+		t.Elapsed, t.Reading = 0, r.lead.origin.estimate(r.clockedAt)
+	}
+	return t
 }
 
 // countSessions sets this replica's share of Shared.SessionBytes.

@@ -13,7 +13,6 @@ import (
 // The function reads the disk and closes data, and may run on another goroutine.
 func (s *State) Hasher(data engine.View) func() (uint64, error) {
 	shared := *s
-	shared.Timeless.Through = 0
 	shared.Term, shared.ShrankAt, shared.openings = 0, 0, openings{} // With that, all that equal replicas may differ in.
 	records := shared.Records()
 	return func() (uint64, error) {

@@ -44,16 +44,20 @@ type Writes struct {
 
 // Timing is what a batch says of the range's clock and its sessions.
 type Timing struct {
-	Elapsed   time.Duration // By which the clock advances, in whole milliseconds.
+	// The clock advances by Elapsed, or else to Reading, in whole milliseconds. A replica can make sense of a reading
+	// before it has applied the entries before it. That is encoded as a negative Elapsed, and needs version.Receipts.
+	Elapsed, Reading time.Duration
+
 	Retention time.Duration // For which idle sessions must be kept, in whole seconds. Zero keeps all.
 }
 
 func (t Timing) append(b []byte) []byte {
-	return codec.AppendInt(appendMillis(b, t.Elapsed), t.Retention/time.Second)
+	return codec.AppendInt(appendMillis(b, cmp.Or(-t.Reading, t.Elapsed)), t.Retention/time.Second)
 }
 
 func readTiming(r *codec.Reader) Timing {
-	return Timing{Elapsed: readMillis(r), Retention: time.Duration(r.Int()) * time.Second}
+	first := readMillis(r)
+	return Timing{Elapsed: max(first, 0), Reading: max(-first, 0), Retention: time.Duration(r.Int()) * time.Second}
 }
 
 func appendMillis(b []byte, d time.Duration) []byte { return codec.AppendInt(b, d.Milliseconds()) }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
@@ -130,6 +131,37 @@ func (e *Expiring) wrote(deadline time.Duration) {
 type expiry struct {
 	marker Marker
 	Expiring
+	lastWrite Position // See Wrote. Zero while Due is.
+}
+
+// A Position is an entry's place in its range's log.
+type Position struct {
+	Term  ranges.Term
+	Index ranges.Index
+}
+
+// Before reports whether p is earlier than q, which need not be in the same replica's log.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// Birth is the position of a range that has applied nothing of its own.
+var Birth = Position{Term: birthTerm, Index: BirthIndex}
+
+// Wrote returns a position that no write is later than, if the range is Dated.
+func (s *State) Wrote() Position { return s.expiry.lastWrite }
+
+// Dated reports whether the range has deadlines, and has had a Timing.Reading with its last write or since.
+func (s *State) Dated() bool { return s.expiry.lastWrite != Position{} }
+
+// noteBatch follows a batch that leaves the range with deadlines.
+func (s *State) noteBatch(c Writes) {
+	switch empty := len(c.encoded) == 0; {
+	case c.Reading != 0 && (!empty || !s.Dated()):
+		s.expiry.lastWrite = Position{Term: s.AppliedTerm, Index: s.Applied}
+	case !empty:
+		s.expiry.lastWrite = Position{}
+	}
 }
 
 // Expiring returns the summary of the range's deadlines.
@@ -154,6 +186,9 @@ func (s *State) SetMarker(m Marker, b *engine.Batch) {
 func (s *State) Inherit(from *State) {
 	s.clock, s.expiry = from.clock, from.expiry
 	s.expiry.AtLeast = 0
+	if s.Dated() {
+		s.expiry.lastWrite = Birth
+	}
 }
 
 // open returns what a key holds for a write, and its deadline, given what the engine has of it.
@@ -274,6 +309,9 @@ func (s *State) Sweep(c Swept, b *engine.Batch) {
 	}
 	if c.Last {
 		s.expiry.Expiring = c.Left
+	}
+	if s.expiry.Due == 0 {
+		s.expiry.lastWrite = Position{}
 	}
 }
 

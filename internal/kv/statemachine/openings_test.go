@@ -37,7 +37,6 @@ func TestEqualReplicasHashAlikeWhateverTheyHaveNoted(t *testing.T) {
 	}
 	for name, note := range map[string]func(*State, *engine.Batch){
 		"openings": (*State).SaveOpenings,
-		"timeless": func(s *State, b *engine.Batch) { s.SaveTimeless(BirthIndex, b) },
 	} {
 		s := newOpened()
 		note(s, &engine.Batch{})

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/replica/aging"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -344,7 +345,7 @@ func (s *Store) startBorn(l *leftover) {
 	born := l.born
 	l.born, l.splitting = nil, false
 	for _, part := range born {
-		s.addSplitPart(part, 0, replica.Unled)
+		s.addSplitPart(part, 0, replica.Unled, aging.Receipt{})
 		if r := s.replicas[part.Desc.ID]; r != nil && r.State() == part {
 			s.env.Notify(r.Event(replica.Installed))
 		}

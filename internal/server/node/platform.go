@@ -1,8 +1,11 @@
 package node
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -33,6 +36,16 @@ type Platform struct {
 	// Observe is told of each event of the node's replicas. The event loop calls it.
 	Observe func(ranges.NodeID, replica.Event)
 
+	// WallClockError is added to each reading of the wall clock by which keys and backups age.
+	WallClockError func() time.Duration
+
 	// MaxPinnedBytes is how much log one move may keep, or zero for the usual amount.
 	MaxPinnedBytes int64
+}
+
+func (p Platform) today() clock.Date {
+	if p.WallClockError == nil {
+		return clock.Today()
+	}
+	return clock.Today().Add(p.WallClockError())
 }

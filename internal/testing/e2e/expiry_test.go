@@ -3,8 +3,6 @@ package e2e
 import (
 	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -79,37 +77,28 @@ func TestExpiredKeysAreSweptAndOthersKeepTheirTime(t *testing.T) {
 	}
 }
 
-// A node first saves a lull when it is a second long, and again no sooner than half a period later.
+// The key ages while its range is quiet, and while its only node is down.
 func TestAQuietRangeKeepsItsTimeThroughACrash(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})
 	n, db := c.Node(0), c.dial(c.Nodes()...)
 	sent := time.Now()
 	check(t, db.PutWithTTL(testContext(t), []byte("k"), []byte("v"), time.Hour))
-	var saved []byte
-	for range 2 {
-		eventually(t, func() error {
-			text, err := os.ReadFile(filepath.Join(n.Dir, "store", "lulls.json"))
-			if err != nil || bytes.Equal(text, saved) {
-				return fmt.Errorf("nothing new is saved: %v", err)
-			}
-			saved = text
-			return nil
-		})
-	}
+	time.Sleep(2 * time.Second)
 	n.Kill()
+	time.Sleep(2 * time.Second)
 	c.startNodes(n)
 	var ttl time.Duration
 	eventually(t, func() (err error) {
 		ttl, _, err = db.TTL(testContext(t), []byte("k"))
 		return err
 	})
-	if used, lived := time.Hour-ttl, time.Since(sent); used < 3*time.Second || used > lived {
+	if used, lived := time.Hour-ttl, time.Since(sent); used < 4*time.Second || used > lived {
 		t.Errorf("after %v, the key has used %v of its time", lived, used)
 	}
 }
 
-// The entries of a verify and of an election carry no time, but a lull that was saved before them no longer fits.
+// The entries of a verify and of an election carry no time, and must not make the range forget any.
 func TestAQuietRangeKeepsItsTimeThroughQuickRestarts(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1})

@@ -17,6 +17,7 @@ const eventBudget = 20_000_000
 // A cluster is one simulated world: machines, the network between them, and the
 // records that the checks go by.
 type cluster struct {
+	outage outage // Zero until there has been one.
 	queue
 	dice
 	profile profile

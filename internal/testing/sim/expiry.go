@@ -80,24 +80,27 @@ type life struct {
 	setFrom, setUpTo time.Duration // The write that gave the time to live applied between these.
 }
 
-// earliest is when l may first expire.
-func (l life) earliest() time.Duration { return l.setFrom + l.ttl }
-
-// expiry returns the end of l, at some moment up to by, as an operation that can delete no other value.
-func (l life) expiry(key string, by time.Duration) lincheck.Op {
-	return lincheck.Op{Kind: wire.CompareAndDelete, Key: key, Expected: l.value, Call: l.earliest(), Return: by, Outcome: lincheck.Answered}
+// earliest is when l may first expire. Only boot clocks that gain more than a crystal does may bring that forward.
+func (c *cluster) earliest(l life) time.Duration {
+	return l.setFrom + l.ttl - l.ttl/1e6*time.Duration(max(c.profile.driftPPM-crystalPPM, 0))
 }
 
-// overdue reports whether l should have expired before op, which saw it. A change of leader may
-// lose time, so this counts from the last one. Scripts check how much is lost.
+// expiry returns the end of l, at some moment up to by, as an operation that can delete no other value.
+func (c *cluster) expiry(l life, key string, by time.Duration) lincheck.Op {
+	return lincheck.Op{Kind: wire.CompareAndDelete, Key: key, Expected: l.value, Call: c.earliest(l), Return: by, Outcome: lincheck.Answered}
+}
+
+// overdue reports whether l should have expired before op, which saw it. A change of leader amid faults may
+// lose time, so this counts from the last such one. Scripts check how much is lost.
 func (c *cluster) overdue(l life, key string, op *lincheck.Op) bool {
 	since := l.setUpTo
 	for _, o := range c.ledger.offices {
-		if o.at <= op.Return && holds(o.desc, []byte(key)) {
+		if o.at <= op.Return && c.outage.excuses(o.at) && holds(o.desc, []byte(key)) {
 			since = max(since, o.at)
 		}
 	}
-	return l.ttl > 0 && op.Call > since+l.ttl+l.ttl/1000*21+time.Second
+	creep := l.ttl / 1e6 * time.Duration(crystalPPM+max(c.profile.driftPPM, crystalPPM))
+	return l.ttl > 0 && op.Call > since+l.ttl+creep+creep/50+time.Second
 }
 
 // after returns what req makes of l, and its answer. Whether one deadline is later than another
@@ -162,10 +165,10 @@ func (c *cluster) explainExpiry(key string, writes []expiringWrite, reads []linc
 	var lives []life
 	for _, w := range writes {
 		switch {
-		case l.present && !w.metKey && (l.ttl == 0 || w.op.Return < l.earliest()):
+		case l.present && !w.metKey && (l.ttl == 0 || w.op.Return < c.earliest(l)):
 			c.violated(Expires, "%s finds that %q is gone, with %v to live from %v", describeRequest(w.req), key, l.ttl, l.setFrom)
 		case l.present && !w.metKey:
-			ops = append(ops, l.expiry(key, w.op.Return))
+			ops = append(ops, c.expiry(l, key, w.op.Return))
 			l = life{}
 		case c.overdue(l, key, &w.op):
 			c.violated(Expires, "%s still finds %q, with %v to live from %v", describeRequest(w.req), key, l.ttl, l.setUpTo)
@@ -178,7 +181,7 @@ func (c *cluster) explainExpiry(key string, writes []expiringWrite, reads []linc
 		ops = append(ops, plainly(w.op, l))
 	}
 	if l.ttl > 0 {
-		ops = append(ops, l.expiry(key, max(c.now, l.earliest())))
+		ops = append(ops, c.expiry(l, key, max(c.now, c.earliest(l))))
 	}
 	for i := range reads {
 		read := &reads[i]

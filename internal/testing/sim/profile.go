@@ -135,6 +135,9 @@ func drawProfile(d dice) profile {
 		p.sessionBudget = sometimes[int64](d, 0.4, 1, 1, 1000)
 		p.expiringKeys = sometimes(d, 0.5, 1, 2, p.keys) // So is expiry.
 	}
+	if p.expiringKeys > 0 && d.chance(0.7) {
+		p.driftPPM = min(p.driftPPM, crystalPPM)
+	}
 	p.stamps, p.oldClients = true, p.clients%2 == 0
 	return p
 }

@@ -89,6 +89,7 @@ func (c *cluster) play() {
 	for _, n := range c.nodes {
 		n.start()
 	}
+	c.chooseWildClock()
 	load := c.startWorkload()
 	enemy := c.startNemesis(load)
 	stopOperator := c.startOperator()
@@ -115,6 +116,9 @@ func (c *cluster) play() {
 	}
 	enemy.healUntil(forever)
 	c.checkAvailable()
+	if c.profile.expiringKeys > 0 {
+		c.sufferOutage(load)
+	}
 	load.stopped = true
 	if c.profile.sickness {
 		c.await(c.commandPending, c.untidy, c.uneven, c.misreported)

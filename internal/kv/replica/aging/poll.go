@@ -1,0 +1,142 @@
+package aging
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+const (
+	// agreement is how far answers may differ before it is worth waiting for more of them.
+	agreement = 50 * time.Millisecond
+
+	// A leader asks again every askPeriod. Once a majority has answered, it waits for the others until its patience ends.
+	askPeriod = 100 * time.Millisecond
+	patience  = 2 * time.Second
+
+	// The range's clock falls behind real time by at most one part in 1,000. Twice that is allowed for.
+	creepShare = 500
+)
+
+// A Poll gathers the ages that voters tell the candidate, and then the leader, of one term.
+type Poll struct {
+	term           ranges.Term
+	answers        []answer // One for each replica.
+	began, askedAt clock.Time
+}
+
+type answer struct {
+	from ranges.ReplicaID
+	age  wire.Age
+	at   clock.Time // No earlier than the age was taken.
+}
+
+// A Range is what a leader knows once it has applied all entries of earlier terms.
+type Range struct {
+	Desc  *ranges.Descriptor
+	Clock time.Duration
+	Wrote statemachine.Position // No write is later.
+}
+
+// Hear takes a replica's answer for a term, which must be the latest so far. The first answer stands: a later one
+// may be about an entry that the replica has only just been sent.
+func (p *Poll) Hear(term ranges.Term, from ranges.ReplicaID, age wire.Age, now clock.Time) {
+	if term != p.term {
+		*p = Poll{term: term}
+	}
+	if !p.Heard(from) {
+		age.Length = min(age.Length, longest)
+		p.answers = append(p.answers, answer{from, age, now})
+	}
+}
+
+// Heard reports whether a replica has answered.
+func (p *Poll) Heard(id ranges.ReplicaID) bool {
+	return slices.ContainsFunc(p.answers, func(a answer) bool { return a.from == id })
+}
+
+// Ask reports whether it is time to ask the silent voters, and returns when to come back.
+func (p *Poll) Ask(now clock.Time) (due bool, next clock.Time) {
+	if p.began == 0 {
+		p.began = now
+	} else if next := p.askedAt.Add(askPeriod); now < next {
+		return false, next
+	}
+	p.askedAt = now
+	return true, now.Add(askPeriod)
+}
+
+// Result returns a time by which the range's clock had reached r.Clock, or clock.Never if nobody can say. It is not final
+// while a majority has yet to answer, or for a while if the answers differ and a voter that is live could settle that.
+func (p *Poll) Result(r Range, live func(ranges.Replica) bool, now clock.Time) (since clock.Time, final bool) {
+	since = p.vouched(r)
+	if mutant.On("expiry-polls-nobody") {
+		return since, true
+	}
+	if !r.Desc.Quorum(func(voter ranges.Replica) bool { return p.Heard(voter.ID) }) {
+		return since, false
+	}
+	agreed := since != clock.Never && !p.disputes(r, since) || mutant.On("expiry-settles-for-a-majority")
+	return since, agreed || p.began != 0 && now.Sub(p.began) >= patience || !slices.ContainsFunc(r.Desc.Replicas, func(other ranges.Replica) bool {
+		return other.Role != ranges.Learner && !p.Heard(other.ID) && live(other)
+	})
+}
+
+// vouched returns the earliest time that either one boot clock or a majority vouches for.
+//
+// Only a receipt from the last write or later counts by itself. The range's clock may have lost time before that write,
+// and to make up for it would expire the write's key early.
+func (p *Poll) vouched(r Range) clock.Time {
+	since, earliest := clock.Never, clock.Never
+	for _, a := range p.answers {
+		if a.position().Before(r.Wrote) && !mutant.On("expiry-believes-old-receipt") {
+			continue
+		}
+		earliest = min(earliest, a.since(r))
+		if a.age.Measured || mutant.On("expiry-believes-one-wall-clock") {
+			since = min(since, a.since(r))
+		}
+	}
+	measured := since != clock.Never
+	for _, a := range p.answers {
+		t := a.since(r)
+		if measured { // Then nothing need rest on the last leader's clock having run without a stop.
+			t = max(t, earliest)
+		}
+		if t < since && r.Desc.Quorum(func(voter ranges.Replica) bool { return p.seconds(voter.ID, r, t) }) {
+			since = t
+		}
+	}
+	return since
+}
+
+// disputes reports whether any voter gives a time well before since.
+func (p *Poll) disputes(r Range, since clock.Time) bool {
+	return slices.ContainsFunc(p.answers, func(a answer) bool { return p.seconds(a.from, r, since.Add(-agreement-1)) })
+}
+
+// seconds reports whether a voter agrees that the range's clock had reached r.Clock by t. A voter that lacks the last
+// write can, by an earlier entry of the same leader, who lost no time in between. A busy range has such voters whenever it stops.
+func (p *Poll) seconds(id ranges.ReplicaID, r Range, t clock.Time) bool {
+	return slices.ContainsFunc(p.answers, func(a answer) bool {
+		if mutant.On("expiry-needs-last-write-everywhere") && a.position().Before(r.Wrote) {
+			return false
+		}
+		return a.from == id && a.age.Term >= r.Wrote.Term && a.since(r) <= t
+	})
+}
+
+func (a answer) position() statemachine.Position {
+	return statemachine.Position{Term: a.age.Term, Index: a.age.Index}
+}
+
+// since returns the time by which a says that the range's clock had reached r.Clock.
+func (a answer) since(r Range) clock.Time {
+	gap := r.Clock - a.age.Clock
+	return a.at.Add(gap + max(gap, 0)/creepShare - a.age.Length)
+}
