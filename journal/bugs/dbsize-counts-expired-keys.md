@@ -1,6 +1,4 @@
-# `DBSIZE` counts expired keys until their range is swept (open)
-
-Status: open.
+# `DBSIZE` counts expired keys until their range is swept
 
 **How it showed.** An independent tester of the clients gave one range 50,000 keys of 4 KB that lived for 30 s, and one that lived for 20 s. From 3 s after the last deadline `KEYS *` found one key, and `DBSIZE` said 50,002 for 32 s more.
 [redis.md](../../docs/redis.md) promises measurements that are some seconds old, and an error of a quarter. With `DEL` in place of expiry, it was right within 4 s.
@@ -19,3 +17,5 @@ Counting whenever a range is overdue would mend only databases with under 10,000
 
 **Independent test.** An independent tester reran the case that first showed it, and `DBSIZE` was right at the second look, 4 s after the first. With 500,000 short-lived keys beside 80 MB, amid splits, kills and pauses, no lasting key was lost, the replicas agreed, and the count was exact 4 s after the load.
 The unit test fails with the fix undone. The test on a real node passed 46 times of 46, also with seven copies on one core.
+
+**Closed in 0.3.0, as behaviour.** The `DBSIZE` of Redis also includes expired keys that it has yet to remove, and the manual says how long that can take here. The test is now `TestTheEstimateLeavesOutExpiredKeysOnceASlowSweepHasEnded`.

@@ -1,6 +1,4 @@
-# `DBSIZE` is refused if under 10,000 keys hold too much to read (open in part)
-
-Status: open.
+# `DBSIZE` is refused if under 10,000 keys hold too much to read
 
 **How it showed.** To the author of [the fix that caused it](dbsize-estimates-a-slow-count.md). On three nodes that shared four cores, 300 values of 1 MiB were counted in a second. With 1,200, every `DBSIZE` got `TRYAGAIN`.
 An independent tester found that counts at the same time add up. With 150 values of 1 MB, eight connections were all answered, but 32 got `TRYAGAIN` for 94 of 96 counts. Before that fix all were answered.
@@ -27,3 +25,5 @@ To count those without reading them, deadlines would have to be stored apart fro
 **Test.** `TestAScanOfKeysOnlyReadsValuesOnlyForTheirDeadlines` and `TestDBSizeAsksForNoValuesOnceAllNodesKnowHow`. `TestDBSizeCountsAFewVeryLargeValues` is of a cluster at 0.1.0, and is still expected to fail.
 
 An independent tester counted 1,500 keys without pause, beside nodes of 0.1.0, while one went back to it, through `upgrade finish`, and then through splits, a join, kills and the first times to live. All 3,192 answers were right.
+
+**Closed in 0.3.0.** Every count asks for keys only, since 0.1.0 no longer runs beside it, and `TestDBSizeCountsAFewVeryLargeValues` passes. The refusal for gigabytes in ranges with times to live is true, and is a limit in the manual.

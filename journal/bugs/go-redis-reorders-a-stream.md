@@ -1,6 +1,4 @@
-# go-redis with `FullDuplex` sends a refused command again behind later ones of its key (open in part)
-
-Status: open.
+# go-redis with `FullDuplex` sends a refused command again behind later ones of its key
 
 **How it showed.** An independent tester paused two of three nodes, ten times, under go-redis 9.24.1's `AsyncAutoPipeline`. With `FullDuplex`, which is experimental and not its default, up to 1,682 of 27,035 `APPEND`s applied behind later ones, and none twice.
 With the default options, or with `MaxRetries: -1`, none did.
@@ -34,3 +32,5 @@ So until its first such pause, a stream of long commands is still not seen: a lo
 A second independent tester sent ordinary pipelines of up to 100 KB, and found a cost. If the network pauses for 10 ms exactly between two commands, while earlier ones are unanswered, the connection is taken for a stream.
 Through a proxy that passed 14,480 bytes every 15 ms, that befell 10 of 12 connections whose commands fitted those bursts, and none of 12 others; without the proxy or without this change, none of 24.
 Such a connection gets the bare word from then on, and so no retries from the library. The change is kept, since that refusal is true, and a write out of order is worse.
+
+**Ended in 0.3.0** by [one final error](../decisions/one-final-error.md), which go-redis does not resend. The recognition of streams is deleted. `TestGoRedisSendsNoRefusedCommandOfAStreamAgain` replaces the tests.

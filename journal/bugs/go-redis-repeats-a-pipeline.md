@@ -19,3 +19,5 @@ Both are mended as above, and the tests fail with the tab. Four kinds of pipelin
 No reply can satisfy a test for the word and a space, since that is the very test by which go-redis resends.
 
 A second independent tester ran go-redis with `DisableIdentity` while two of five nodes were killed, four times over. Of 12,323 pipelines, 64 had an error, and no increment counted twice. A test fails with either the bare word or the greeting undone.
+
+**In 0.3.0** [one final error](../decisions/one-final-error.md) for all libraries replaced this fix, and the recognition of go-redis.

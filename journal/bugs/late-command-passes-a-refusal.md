@@ -1,6 +1,4 @@
-# A Redis command that is long on its way passes a failed write of its key (open)
-
-Status: open.
+# A Redis command that is long on its way passes a failed write of its key
 
 **How it showed.** A client sends `SET a 1`, which gets `TRYAGAIN`. Without reading that, it sends `SET a 2` two seconds later, which gets `OK`. If it now repeats the first, the two are reversed.
 Each reply is true, and no command that applies is out of order.
@@ -21,3 +19,5 @@ In both, the key is free again once the client repeats the failed write, and rea
 The first loses a key for as long as the connection lives, unless the client repeats a write that it no longer wants. The second does not mend the order, and applies writes twice. Neither was kept.
 
 **Test.** `TestAWriteThatIsLongOnItsWayDoesNotPassOneThatWasRefused`, which is expected to fail.
+
+**Closed in 0.3.0, as behaviour.** Redis 7.0.15 also answers `-NOREPLICAS` and then `+OK` to two `SET`s of one key. The promise now ends at what the node can see: see [one final error](../decisions/one-final-error.md). `TestAKeyIsBarredToWhatHadArrivedWhenItsErrorWasSent` replaces the test.

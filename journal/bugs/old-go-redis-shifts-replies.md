@@ -1,6 +1,4 @@
-# After a refused `TxPipeline`, older go-redis returns the values of other keys (open)
-
-Status: open.
+# After a refused `TxPipeline`, older go-redis returns the values of other keys
 
 **How it showed.** An independent tester had eight goroutines share a client of go-redis 9.7.3 or 9.17.2, on a healthy cluster. Every tenth call was a `TxPipelined` of 20 KB, which fails.
 Up to 2,657 of 176,510 pipelined `GET`s then returned another key's value. Version 9.24.1 is not affected, since it drops such a connection.
@@ -20,3 +18,5 @@ To end such a connection would have go-redis send that pipeline again, with any 
 In the tester's cases no `GET` is wrong any more, and none fails.
 
 An independent tester reran the pools of 9.7.3 and 9.17.2, also with TLS, and saw no wrong or failed `GET`. Pipelines written by hand around a transaction repeated no write. An old `Conn` was not tried. The tests fail with their fixes undone.
+
+**Ended in 0.3.0.** `MULTI` gets `OK` and its commands `QUEUED`, so the first error is the last reply: see [one final error](../decisions/one-final-error.md). `TestGoRedisGetsTheReasonForATransactionAndKeepsItsConnection` replaces the tests. It uses 9.24.1.

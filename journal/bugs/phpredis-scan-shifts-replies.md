@@ -31,3 +31,5 @@ Two errors keep the connection: `NOAUTH` before any login, as in Redis, and the 
 node-redis, and ioredis with its default options, kept their connections. ioredis in RESP2 without its name is spared, since it sends `scan` in lower case.
 
 An independent tester of the second fix found phpredis put right, also with `pconnect`, except [after `SELECT 1` or `MULTI`](phpredis-shifts-after-select.md). The tests fail without the cork, and without the short forms.
+
+**In 0.3.0** a reply on which phpredis throws replaced the end of the connection, so a failed scan no longer passes for a finished one: see [one final error](../decisions/one-final-error.md).

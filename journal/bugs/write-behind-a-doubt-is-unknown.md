@@ -9,7 +9,7 @@ A write therefore stops trying well before its deadline, but only the chain's he
 **Fix.** While a chain is in doubt and has only reads in flight, a write waits for the first of them to succeed. If none does it has never been sent, and is refused.
 
 **Cost.** One more round trip for a write that comes before its key's doubt has ended.
-Writes that are pipelined behind a write whose own outcome is still open [end with it](../../docs/redis.md#how-it-differs-from-redis), as before.
+Writes that are pipelined behind a write whose own outcome is still open [end with it](../../docs/redis.md#pipelines), as before.
 
 **Test.** `TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent`. On real nodes, no write that was sent over 0.1 s after the freeze was then unknown, and every range served within 0.2 s of the thaw.
 

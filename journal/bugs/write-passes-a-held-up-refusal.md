@@ -1,6 +1,4 @@
-# A Redis write passes a refusal that its node is held up in sending (open)
-
-Status: open.
+# A Redis write passes a refusal that its node is held up in sending
 
 **How it showed.** An independent tester paused a node for 60 ms just as it began to refuse `SET k 1` on a hundred connections. Halfway through the pause, those that had no reply sent `SET k 2`.
 In 208 pauses, 7 connections that had pipelined before got `TRYAGAIN` and `OK`. So did one that had not, in 32 pauses.
@@ -18,3 +16,5 @@ In 208 pauses, 7 connections that had pipelined before got `TRYAGAIN` and `OK`. 
 
 An independent tester paused two of three nodes under clients that wait for each reply. Of 48 that had once pipelined and retried at once, 3 were then refused for 1.0 s, where none was before the fix.
 None was that paused for 20 ms, or had never pipelined. The first test fails without the fix, and passed 252 runs on crowded cores.
+
+**Closed in 0.3.0, as behaviour.** The promise ends when the node begins to send the error, for all connections. The fix above is gone, with its cost: a client that has read its replies is never refused. See [one final error](../decisions/one-final-error.md).

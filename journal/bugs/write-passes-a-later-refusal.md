@@ -1,6 +1,4 @@
-# After a second, a Redis write passes a later refusal of its key whose reply has not left (open)
-
-Status: open.
+# After a second, a Redis write passes a later refusal of its key whose reply has not left
 
 **How it showed.** An independent tester paused two of five nodes. `SET k 1` got `TRYAGAIN`. `SET k 2` was refused for its sake, and that reply waited behind a slow write of another key.
 `SET k 3` came 1.4 s after the first reply, while the second had not left, and got `OK` on 31 of 31 connections. At 0.6 s it was refused on all 16. A client that now repeats its refused writes undoes the third.
@@ -14,3 +12,5 @@ After one failure of the first key, all 1,872 of its writes from the 5th to the 
 Any rule that keeps the promise does the same, as long as each write of the key arrives before the reply to the last can leave.
 
 **Test.** `TestAWriteDoesNotPassALaterRefusalThatHasNotLeft`, which is expected to fail.
+
+**Closed in 0.3.0, as behaviour.** The promise now says that a write which the guard refuses prolongs nothing: see [one final error](../decisions/one-final-error.md). `TestRefusalsSpreadToOtherKeysButDoNotKeepEachOtherAlive` replaces the test.

@@ -19,3 +19,5 @@ While the filter is in use, scans are refused too, and so is about one other key
 [A command that comes later still](late-command-passes-a-refusal.md) passes.
 
 **Test.** `resp/refused_write_order_test.go`, `TestAWriteEndsWithTheOneBeforeItWhileTheNodeStarts`, and on real processes `TestNoWriteOfAPipelinePassesOneThatGotTryAgain`.
+
+**In 0.3.0** the timers went: see [one final error](../decisions/one-final-error.md).

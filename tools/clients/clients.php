@@ -7,6 +7,15 @@ function check($got, $want) {
     }
 }
 
+function throws($what, $call) {
+    try {
+        $got = $call();
+    } catch (RedisException) {
+        return;
+    }
+    throw new Exception("$what gave " . var_export($got, true));
+}
+
 ini_set("session.save_handler", "redis");
 ini_set("session.save_path", "tcp://" . getenv("REDIS_HOST") . ":" . getenv("REDIS_PORT"));
 for ($visit = 0; $visit < 3; $visit++) {
@@ -21,8 +30,26 @@ $db = new Redis();
 $db->connect(getenv("REDIS_HOST"), (int) getenv("REDIS_PORT"));
 check($db->set("php:a", "1", ["nx", "ex" => 3600]), true);
 
-// phpredis goes on after MULTI has failed, one command at a time. None may apply.
-check($db->multi(), false);
-check($db->set("php:a", "2"), false);
-$db->rawCommand("DISCARD");
+check($db->multi()->set("php:a", "2")->discard(), true);
 check($db->get("php:a"), "1");
+
+// It waits for the queued commands' replies even after EXECABORT, as it does with Redis.
+$db->setOption(Redis::OPT_READ_TIMEOUT, 1);
+throws("a transaction", fn() => $db->multi()->set("php:a", "2")->exec());
+$db = new Redis();
+$db->connect(getenv("REDIS_HOST"), (int) getenv("REDIS_PORT"));
+
+// After an ordinary error, a scan would return false, as at its end.
+foreach ([[], ["php:*"], ["php:*", 10]] as $options) {
+    $lost = 12345;
+    throws("a scan with a lost cursor", fn() => $db->scan($lost, ...$options));
+    check($db->get("php:a"), "1");
+    foreach (["hScan", "sScan", "zScan"] as $scan) {
+        $cursor = null;
+        throws($scan, fn() => $db->$scan("php:a", $cursor, ...$options));
+        check($db->get("php:a"), "1");
+    }
+}
+$cursor = null;
+check($db->scan($cursor, "php:*"), ["php:a"]);
+check($db->scan($cursor, "php:*"), false);

@@ -33,6 +33,11 @@ class Clients(unittest.TestCase):
         db.mset(dict.fromkeys(keys, "v"))
         self.assertEqual(list(db.scan_iter("python:scan:*")), keys)
 
+        # The node cannot tell this scan from one of phpredis.
+        with self.assertRaisesRegex(redis.RedisError, "invalid cursor"):
+            db.scan(12345, "python:scan:*")
+        self.assertEqual(db.get("python:a"), b"7")
+
     def test_django_cache(self):
         django.conf.settings.configure(CACHES={"default": {"BACKEND": "django_redis.cache.RedisCache", "LOCATION": URL}})
         from django.core.cache import cache

@@ -64,6 +64,11 @@ func TestRedisCLI(t *testing.T) {
 		mset, want = append(mset, key, "x"), want+key+"\n"
 	}
 	cli(mset...)
+	pipe := exec.CommandContext(t.Context(), "redis-cli", "-u", "redis://"+addr, "--pipe")
+	pipe.Stdin = strings.NewReader(strings.Repeat("INCR piped\r\n", 20_000))
+	if out, err := pipe.CombinedOutput(); err != nil || cli("GET", "piped") != "20000\n" {
+		t.Errorf("redis-cli --pipe: %v\n%s", err, out)
+	}
 	for _, protocol := range []string{"-2", "-3"} {
 		if got := cli(protocol, "--scan", "--pattern", "cli:*"); got != want {
 			t.Errorf("redis-cli %s --scan printed %d lines", protocol, strings.Count(got, "\n"))

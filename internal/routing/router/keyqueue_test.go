@@ -268,3 +268,23 @@ func TestAPusherDoesNotWaitForARouteThatNobodyKnows(t *testing.T) {
 		}
 	}
 }
+
+// After a pause of the process, an answer can be heard before the alarm that was due.
+func TestAnAnswerThatIsHeardTooLateGivesTheCommandsBehindItNoMoreTime(t *testing.T) {
+	c, r := start(t, 3)
+	came, answer := make(chan bool), make(chan bool)
+	var first sync.Once
+	c.Intercept(func(ranges.NodeID, *transport.Call, func() wire.Response) bool {
+		first.Do(func() { close(came); <-answer })
+		return false
+	})
+	keyQueue := new(KeyQueue)
+	outcomes := pipeline(r, keyQueue, time.Minute, "ri") // The write is not sent until the read has its answer.
+	<-came
+	call := keyQueue.lock()
+	call.until = clock.Now()
+	call.timeout = time.Hour // So that the write's deadline is as good as past.
+	call.mu.Unlock()
+	close(answer)
+	wantOutcomes(t, outcomes(), "=", "refused")
+}

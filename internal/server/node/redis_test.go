@@ -25,7 +25,7 @@ func TestANodeThatHasNotJoinedRefusesRedisCommands(t *testing.T) {
 	replies := bufio.NewReader(conn)
 	for _, command := range []string{"SET k v", "GET k", "MSET a 1 b 2", "RANGE a z"} {
 		fmt.Fprintf(conn, "%s\r\n", command)
-		if reply, err := replies.ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN this node is ") {
+		if reply, err := replies.ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN: this node is ") {
 			t.Fatalf("%s: %q, %v", command, reply, err)
 		}
 	}

@@ -66,9 +66,9 @@ const everyCommand = `
 	LPUSH a 9 => -ERR
 	"a\r\n+OK" => -ERR
 	GET => -ERR
-	MULTI => -ERR
-	SET a 9 => -ERR
-	EXEC => -ERR
+	MULTI => OK
+	SET a 9 => QUEUED
+	EXEC => -EXECABORT
 	GET a => '0'
 	DEL a a b c z "" => 4
 	UNLINK d => 1
@@ -113,15 +113,25 @@ func TestHelloChangesTheProtocolOnlyOfLaterReplies(t *testing.T) {
 		GET a => nil`)
 }
 
-// phpredis waits for each reply, and goes on although MULTI has failed.
-func TestCommandsSentOneAtATimeAfterMultiAreRefused(t *testing.T) {
-	c := open(t, nil).dial()
-	for _, end := range []string{"EXEC", "DISCARD"} {
-		for _, line := range []string{"MULTI", "SET a 1", "PING", "NOSUCH", "MULTI", "INCR a", end} {
-			c.script(line + " => -ERR")
-			time.Sleep(2 * quietTime)
+func TestATransactionIsAnsweredAsRedisAnswersOneThatItDiscards(t *testing.T) {
+	for _, end := range []string{"EXEC => -EXECABORT", "DISCARD => OK"} {
+		script := `MULTI => OK
+			SET a 1 => QUEUED
+			PING => QUEUED
+			HELLO 3 => QUEUED
+			NOSUCH => -ERR
+			GET => -ERR
+			MULTI => -ERR
+			INCR a => QUEUED
+			` + end + `
+			GET a => nil
+			EXEC => -ERR
+			DISCARD => -ERR`
+		c := open(t, nil).dial()
+		c.script(script)
+		for line := range strings.Lines(script) { // phpredis waits for each reply.
+			c.script(line)
 		}
-		c.script("GET a => nil")
 	}
 }
 
@@ -135,9 +145,9 @@ func TestAReadThatIsToBeCachedIsRefused(t *testing.T) {
 		CLIENT CACHING YES => -ERR
 		SET a 1 => OK
 		CLIENT CACHING YES => -ERR
-		MULTI => -ERR
-		SET a 2 => -ERR
-		EXEC => -ERR
+		MULTI => OK
+		SET a 2 => QUEUED
+		EXEC => -EXECABORT
 		GET a => '1'`)
 }
 
@@ -168,15 +178,15 @@ func TestCommandsForAnotherDatabaseAreRefused(t *testing.T) {
 		SET a 1 => -ERR
 		SCAN 0 => -ERR
 		DBSIZE => -ERR
-		MULTI => -ERR
-		SELECT 0 => -ERR
-		EXEC => -ERR
+		MULTI => OK
+		SELECT 0 => QUEUED
+		EXEC => -EXECABORT
 		DEL a => -ERR
 		SELECT 0 => OK
 		SELECT none => -ERR
-		MULTI => -ERR
-		SELECT 1 => -ERR
-		EXEC => -ERR
+		MULTI => OK
+		SELECT 1 => QUEUED
+		EXEC => -EXECABORT
 		GET a => '0'`)
 	if got := afterNoMemory(t, "SELECT", "1"); got != "ERR" {
 		t.Errorf("after a SELECT that found no memory, a read ends with %q", got)
@@ -211,7 +221,7 @@ const djangoScript = `
 // If this is refused, django-redis falls back on GET and SET, which lose concurrent increments.
 func TestTheIncrementOfDjangoRedisIsServed(t *testing.T) {
 	const unchecked = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n  "
-	c := open(t, func(d *frontend) { d.Cluster = currentCluster{d.fake} }).dial()
+	c := open(t, nil).dial()
 	c.script("SET hits 1 => OK")
 	c.sendRaw(encode("EVAL", djangoScript, "1", "hits", "1"))
 	if reply := c.reply(); reply != "2" {
@@ -226,16 +236,15 @@ func TestTheIncrementOfDjangoRedisIsServed(t *testing.T) {
 // It would fall back after TRYAGAIN and UNKNOWN too.
 func TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError(t *testing.T) {
 	for want, change := range map[string]func(*frontend){
-		"-LOADING TRYAGAIN not applied": func(d *frontend) {
+		"-LOADING TRYAGAIN: not applied": func(d *frontend) {
 			d.fake.before = func(wire.Request, time.Duration) error { return router.ErrNotApplied }
 		},
 		"UNKNOWN the command may": func(d *frontend) {
 			d.fake.before = func(wire.Request, time.Duration) error { return router.ErrUnknown }
 		},
-		"-LOADING TRYAGAIN the node holds": func(d *frontend) { d.Quota = withBytes(1) },
+		"-LOADING TRYAGAIN: the node holds": func(d *frontend) { d.Quota = withBytes(1) },
 	} {
 		c := open(t, func(d *frontend) {
-			d.Cluster = currentCluster{d.fake}
 			change(d)
 		}).dial()
 		script := djangoScript
@@ -254,7 +263,6 @@ func TestAScriptInDoubtIsNotSentAgain(t *testing.T) {
 	for _, anonymous := range []bool{false, true} {
 		var sent atomic.Int32
 		d := open(t, func(d *frontend) {
-			d.Cluster = currentCluster{d.fake}
 			d.fake.before = func(req wire.Request, _ time.Duration) error {
 				if req.Op == wire.Increment {
 					sent.Add(1)
@@ -278,14 +286,13 @@ func TestOnlyDjangoRedisGetsUnusualErrors(t *testing.T) {
 		want            string
 	}{
 		{"go-redis(,go1.26)", djangoScript, router.ErrUnknown, "-UNKNOWN "},
-		{"ioredis", djangoScript, router.ErrNotApplied, "-TRYAGAIN "},
+		{"ioredis", djangoScript, router.ErrNotApplied, "-TRYAGAIN: "},
 		{"redis-py", strings.TrimSpace(djangoScript), router.ErrUnknown, "-UNKNOWN "},
-		{"redis-py", strings.TrimSpace(djangoScript), router.ErrNotApplied, "-TRYAGAIN "},
+		{"redis-py", strings.TrimSpace(djangoScript), router.ErrNotApplied, "-TRYAGAIN: "},
 		{"redis-py", djangoScript, router.ErrUnknown, "UNKNOWN "},
-		{"valkey-py", djangoScript, router.ErrNotApplied, "-LOADING TRYAGAIN "},
+		{"valkey-py", djangoScript, router.ErrNotApplied, "-LOADING TRYAGAIN: "},
 	} {
 		c := open(t, func(d *frontend) {
-			d.Cluster = currentCluster{d.fake}
 			d.fake.before = func(wire.Request, time.Duration) error { return test.err }
 		}).dial()
 		c.script("CLIENT SETINFO LIB-NAME " + test.library + " => OK")
@@ -468,7 +475,7 @@ func TestATransactionIsRefusedWholeAlthoughItsPasswordLapses(t *testing.T) {
 	}
 	c.script("AUTH ann write => OK")
 	withdrawn(true, "MULTI => -NOAUTH")
-	withdrawn(false, "SET a 1 => -ERR")
+	withdrawn(false, "SET a 1 => QUEUED")
 	withdrawn(true, "EXEC => -NOAUTH")
 	withdrawn(false, "GET a => nil")
 }

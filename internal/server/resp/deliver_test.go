@@ -171,7 +171,7 @@ func TestWhileACommandWaitsForCreditEarlierOnesAreAnsweredAndNoMoreAreRead(t *te
 	c, backend, giveCredit := dialCreditless(t)
 	c.send("SET z 1", "SET late 2", "GET z")
 	c.expect("OK")
-	time.Sleep(quietTime)
+	time.Sleep(moment)
 	if n := backend.pushed.Load(); n != 1 {
 		t.Errorf("%d commands were pushed", n)
 	}

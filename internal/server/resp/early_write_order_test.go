@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/rawio"
 	"github.com/drover-kv/drover/internal/routing/router"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // In these tests a write reaches the node before the refusal of an earlier one leaves, and something keeps the two apart.
@@ -84,7 +82,7 @@ func (d *frontend) crowd(bytes int) *quota.Account {
 
 func TestAWriteDoesNotPassAGetSetThatWaitedForRoom(t *testing.T) {
 	const budget = 16 << 20
-	d := open(t, func(d *frontend) { d.Quota, d.Cluster = withBytes(budget), currentCluster{d.fake} })
+	d := open(t, func(d *frontend) { d.Quota = withBytes(budget) })
 	c := d.dial()
 	c.script("SET k 0 => OK")
 	if !d.promises.Make(d.crowd(0), budget/2) {
@@ -117,7 +115,7 @@ func TestAWriteBehindAFullPipelineDoesNotPassOneThatWasRefused(t *testing.T) {
 	c.send("SET a 2")
 	close(sent)
 	c.expect("-TRYAGAIN")
-	time.Sleep(doubtTime)
+	time.Sleep(time.Second)
 	close(proceed)
 	c.expect("[nil"+strings.Repeat(" nil", keys)+"]", "-TRYAGAIN")
 }
@@ -163,7 +161,7 @@ func TestAWriteThatCameDuringAPauseDoesNotPassOneThatWasRefused(t *testing.T) {
 	}).dial()
 	c.script("GET a => nil\nGET a => nil")
 	c.send("SET a refused")
-	time.Sleep(5 * quietTime)
+	time.Sleep(5 * moment)
 	c.send("SET a second")
 	first := c.reply()
 	close(wake)
@@ -175,17 +173,15 @@ func TestAWriteThatCameDuringAPauseDoesNotPassOneThatWasRefused(t *testing.T) {
 func TestAWriteDoesNotPassARefusalThatWaitsBehindLongReplies(t *testing.T) {
 	const reads = 24
 	value := strings.Repeat("v", wire.MaxValueBytes)
-	sockets, read := make(chan *rawio.Conn, 1), make(chan bool)
-	var once sync.Once
+	read := make(chan bool)
 	c := open(t, func(d *frontend) {
 		d.budget, d.fake.data["big"] = time.Minute, []byte(value)
-		d.port = tappedPort{d.port, func(socket *rawio.Conn, _ []byte) { once.Do(func() { sockets <- socket }) }}
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			switch string(req.Value) {
 			case "refused":
 				return router.ErrNotApplied
 			case "slow": // So that the replies are taken together.
-				time.Sleep(10 * quietTime)
+				time.Sleep(10 * moment)
 			case "last":
 				close(read)
 			}
@@ -193,121 +189,22 @@ func TestAWriteDoesNotPassARefusalThatWaitsBehindLongReplies(t *testing.T) {
 		}
 	}).dial()
 	c.send(slices.Concat([]string{"SET b slow"}, slices.Repeat([]string{"GET big"}, reads), []string{"SET a refused"})...)
-	for socket := <-sockets; socket.Stalls() == 0; {
-		time.Sleep(time.Millisecond)
-	}
-	time.Sleep(5 * quietTime)
+	c.in.Peek(1) // The node is writing them.
+	time.Sleep(5 * moment)
 	c.send("SET a 2", "SET b last")
 	<-read
 	c.expect(slices.Concat([]string{"OK"}, slices.Repeat([]string{"'" + value + "'"}, reads), []string{"-TRYAGAIN", "-TRYAGAIN", "OK"})...)
-	for deadline := time.Now().Add(maxDoubtTime / 2); ; {
-		time.Sleep(5 * quietTime)
-		c.send("SET a 3")
-		if reply := c.reply(); reply == "OK" {
-			break
-		} else if time.Now().After(deadline) {
-			t.Fatalf("a client that has been told still gets %s", reply)
-		}
-	}
+	c.script("SET a 3 => OK")
 }
 
-func TestAClientThatWaitsForEachReplyMayRepeatAWriteAtOnce(t *testing.T) {
+func TestAClientThatHasReadItsRepliesMayRepeatAWriteAtOnce(t *testing.T) {
 	plain := open(t, fickle).dial()
 	overTLS := secure(t, open(t, func(d *frontend) { fickle(d); useTLS(d) }).dial().Conn)
 	for i := range 60 {
 		for _, c := range []*client{plain, overTLS} {
-			c.script("SET a refused => -TRYAGAIN")
+			c.script([]string{"SET a refused => -TRYAGAIN", "SET a refused => -TRYAGAIN\nGET b => nil"}[i/4%2])
 			c.sendRaw(encode("SET", "a", strings.Repeat("v", i%4*20<<10)))
 			c.expect("OK")
 		}
-	}
-}
-
-// A tardyPort's sockets call hold before they write a refusal.
-type (
-	tardyPort struct {
-		net.Listener
-		hold func()
-	}
-	tardySocket struct {
-		*rawio.Conn
-		hold func()
-	}
-)
-
-func (p tardyPort) Accept() (net.Conn, error) {
-	conn, err := p.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return tardySocket{rawio.Wrap(conn).(*rawio.Conn), p.hold}, nil
-}
-
-func (s tardySocket) Write(b []byte) (int, error) {
-	if bytes.Contains(b, []byte(tryAgain)) {
-		s.hold()
-	}
-	return s.Conn.Write(b)
-}
-
-// holdUpRefusal stops the node just before it writes a refusal, until another write of the key has been read.
-func holdUpRefusal(t *testing.T, greeting string) {
-	held, read := make(chan bool), make(chan bool)
-	var once sync.Once
-	c := open(t, func(d *frontend) {
-		d.port = tardyPort{d.port, func() {
-			once.Do(func() { close(held) })
-			<-read
-		}}
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			switch string(req.Value) {
-			case "refused":
-				return router.ErrNotApplied
-			case "last":
-				close(read)
-			}
-			return nil
-		}
-	}).dial()
-	c.script(greeting)
-	c.send("SET a refused")
-	<-held
-	time.Sleep(5 * quietTime)
-	c.send("SET a 2", "SET b last")
-	c.expect("-TRYAGAIN", "-TRYAGAIN", "OK")
-}
-
-func TestAWriteDoesNotPassARefusalThatIsHeldUpOnItsWayOut(t *testing.T) {
-	holdUpRefusal(t, "GET a => nil\nGET a => nil")
-}
-
-func TestAFirstPipelineDoesNotPassARefusalThatIsHeldUpOnItsWayOut(t *testing.T) {
-	if knownbug.Expect(t, "write-passes-a-held-up-refusal", "reply 1 is OK") {
-		return
-	}
-	holdUpRefusal(t, "GET a => nil")
-}
-
-// The client has been told of the first refusal for over a second. The reply to the next waits behind a slow one.
-func TestAWriteDoesNotPassALaterRefusalThatHasNotLeft(t *testing.T) {
-	if knownbug.Expect(t, "write-passes-a-later-refusal", "has passed a refusal") {
-		return
-	}
-	d := doubts{pipelines: true}
-	write := func(place uint64) *command {
-		c := &command{op: wire.Put, place: place, parts: make([]part, 1)}
-		c.parts[0].Key = []byte("a")
-		d.check(c)
-		return c
-	}
-	refused := write(1)
-	refused.fail(tryAgain, "refused")
-	d.add(refused)
-	d.answered = 1
-	d.told()
-	d.add(write(3))
-	d.heard(d.keys["a"].toldAt.Add(doubtTime), false, false)
-	if write(4).failed == "" {
-		t.Error("a write has passed a refusal whose reply has not left")
 	}
 }

@@ -21,8 +21,7 @@ type keys struct {
 	buckets   []*keyState // A power of two of them, and no fewer than there are keys.
 	count     int
 	doubtful  []*keyState // Their key queues were in doubt when last seen.
-	stopped   int         // The sum of keyState.stopped over all keys.
-	abandoned bool
+	abandoned string      // Why all later commands are refused, if they are.
 }
 
 type keyState struct {
@@ -32,7 +31,6 @@ type keyState struct {
 	collides *keyState // The next in its bucket.
 
 	unfinished int // Parts.
-	stopped    int // Of those, the failed parts of writes that are still at work on other keys.
 	doubtful   bool
 }
 
@@ -75,18 +73,11 @@ func (ks *keys) find(key []byte) (_ *keyState, hash uint64) {
 
 // check fails a new command that could not be kept in order.
 func (ks *keys) check(c *command) {
-	stopped := func(key []byte) bool {
-		k, _ := ks.find(key)
-		return k != nil && k.stopped > 0
-	}
 	switch {
-	case ks.abandoned:
-		c.fail(tryAgain, "the connection broke")
-	case ks.stopped > 0 && c.hasKey(stopped):
-		// The write may yet end as UNKNOWN, and then nothing may have applied in its place.
-		c.fail(tryAgain, behindRefusal)
+	case ks.abandoned != "":
+		c.fail(tryAgain, ks.abandoned)
 	case c.scan != nil && slices.ContainsFunc(ks.doubtful, func(k *keyState) bool { return k.keyQueue.InDoubt() && c.scan.covers(k.key) }):
-		c.fail(tryAgain, behindUnknown) // A scan is in no key queue, so the write could overtake it.
+		c.fail(tryAgain, behindFailedWrite) // A scan is in no key queue, so the write could overtake it.
 	}
 }
 
@@ -106,33 +97,13 @@ func (ks *keys) enter(p *part) {
 	k.unfinished++
 }
 
-// answered notes that a part has ended. It leaves its key at once, unless it has to keep
-// later commands off until its own command has finished.
+// answered notes that a part has ended.
 func (ks *keys) answered(p *part, err error) {
 	k := p.state
 	if err != nil && !k.doubtful && k.keyQueue.InDoubt() {
 		k.doubtful, ks.doubtful = true, append(ks.doubtful, k)
 	}
-	if err != nil && p.Op.Writes() {
-		k.stopped++
-		ks.stopped++
-		return
-	}
 	p.state = nil
-	ks.drop(k)
-}
-
-// leave removes a part from its key. Call it for each part of a command that has finished.
-func (ks *keys) leave(p *part) {
-	if k := p.state; k != nil {
-		p.state = nil
-		k.stopped--
-		ks.stopped--
-		ks.drop(k)
-	}
-}
-
-func (ks *keys) drop(k *keyState) {
 	k.unfinished--
 	ks.removeIfUnused(k)
 }
@@ -162,8 +133,8 @@ func (ks *keys) removeIfUnused(k *keyState) {
 }
 
 // abandon refuses all later commands, and returns the key queues that the caller must abandon.
-func (ks *keys) abandon() (keyQueues []*router.KeyQueue) {
-	ks.abandoned = true
+func (ks *keys) abandon(why string) (keyQueues []*router.KeyQueue) {
+	ks.abandoned = why
 	for _, k := range ks.all() {
 		keyQueues = append(keyQueues, &k.keyQueue)
 	}

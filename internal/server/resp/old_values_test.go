@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -27,7 +26,6 @@ func getDelLongValues(t *testing.T, short int) {
 		for i := range long {
 			d.fake.data[fmt.Sprint("job", i)], commands = []byte(value), append(commands, fmt.Sprint("GETDEL job", i))
 		}
-		d.Cluster = currentCluster{d.fake}
 	}).dial()
 	for range short {
 		c.script("GETDEL missing => nil")
@@ -49,11 +47,6 @@ func TestGetDelDestroysNoLongValueAfterShortOnes(t *testing.T) {
 	getDelLongValues(t, 200)
 }
 
-// A currentCluster has finished its upgrade.
-type currentCluster struct{ *fake }
-
-func (currentCluster) ClusterVersion() version.Version { return version.Binary }
-
 // To promise each of them the longest value would let a few that wait for a silent range stop all others.
 func TestGetDelsThatWaitForASilentRangeStopNoOthers(t *testing.T) {
 	const stuck = 64
@@ -67,7 +60,6 @@ func TestGetDelsThatWaitForASilentRangeStopNoOthers(t *testing.T) {
 			}
 			return nil
 		}
-		d.Cluster = currentCluster{d.fake}
 	})
 	defer close(proceed)
 	waiting, other := d.dial(), d.dial()
@@ -92,7 +84,6 @@ func TestEachWriteThatDestroysAValueLimitsItsLength(t *testing.T) {
 			rooms <- req.Options.Room
 			return nil
 		}
-		d.Cluster = currentCluster{d.fake}
 	}).dial()
 	for _, command := range []string{"GETDEL k", "GETSET k v", "SET k v GET", "GETEX k EXAT 1"} {
 		c.send(command)

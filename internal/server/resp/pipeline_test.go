@@ -78,7 +78,7 @@ func fickle(d *frontend) {
 	d.fake.before = func(req wire.Request, _ time.Duration) error {
 		switch {
 		case string(req.Value) == "lost":
-			time.Sleep(5 * quietTime)
+			time.Sleep(5 * moment)
 			return router.ErrUnknown
 		case string(req.Value) == "refused" || string(req.Key) == "down":
 			return router.ErrNotApplied
@@ -113,7 +113,7 @@ func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
 		RANGE a c => -TRYAGAIN
 		GET b => nil
 		RANGE b c => []`)
-	time.Sleep(2 * quietTime)
+	time.Sleep(2 * moment)
 	c.script("SET a 2 => OK")
 }
 
@@ -136,7 +136,7 @@ func TestNothingTakesThePlaceOfAFailedPartWhileTheRestOfItsWriteIsAtWork(t *test
 	c := d.dial()
 	c.send("MSET a refused b slow")
 	<-refused
-	time.Sleep(quietTime)
+	time.Sleep(moment)
 	c.send("SET a 1", "SET c go")
 	c.expect("-UNKNOWN", "-TRYAGAIN", "OK")
 }
@@ -162,7 +162,7 @@ func (p heldPort) Accept() (net.Conn, error) {
 }
 
 func (s heldSocket) Read(b []byte) (int, error) {
-	time.Sleep(2 * quietTime)
+	time.Sleep(2 * moment)
 	return s.Conn.Read(b)
 }
 

@@ -4,7 +4,7 @@
 // Commands of one connection run concurrently. Those on one key go through a router.KeyQueue,
 // and so take effect in the order sent. Replies go out in order. An error that
 // starts with UNKNOWN means that the command may have been applied, in whole or
-// in part; any other means that none of it was, or will be. Only django-redis is told otherwise: see eval.go.
+// in part; any other means that none of it was, or will be. quirks.go has two exceptions to that spelling.
 //
 // The caller supplies a Backend, which is a router.Router or stands in front of one, and a Cluster.
 package resp
@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/quota"
@@ -41,8 +40,6 @@ type Cluster interface {
 	// FindCursor returns the key that a cursor stands for. It is not found if it was never
 	// issued or has been forgotten. An error means that there is no telling just now.
 	FindCursor(ctx context.Context, cursor uint64) (key []byte, found bool, err error)
-	// ClusterVersion returns the cluster's version, or zero if that is not known yet. It does not block.
-	ClusterVersion() version.Version
 	// EstimateKeys returns about how many keys there are. It may miss a few in each range.
 	EstimateKeys(ctx context.Context) (int64, error)
 	// StretchEnd returns the first key of a range that lies a few ranges after from, or nil if
@@ -90,7 +87,6 @@ type Config struct {
 type limits struct {
 	budget time.Duration // For carrying out a command. Common clients give up at 3 s.
 	stall  time.Duration // For a client to log in, finish a command, or take a reply.
-	look   time.Duration // For more of a pipeline of go-redis.
 	idle   time.Duration // Between commands.
 }
 
@@ -98,6 +94,7 @@ type server struct {
 	Config
 	limits
 	lastID atomic.Int64
+	pauses *pauseWatch
 
 	// matching holds a token for each costly page of keys that is being matched. Those may have a quarter of the cores.
 	matching chan struct{}
@@ -128,12 +125,15 @@ func newServer(cfg Config) *server {
 		cfg.StopBy = time.Now
 	}
 	return &server{
-		Config: cfg, matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), counting: make(chan struct{}, countingTurns),
-		limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, look: quietTime, idle: time.Hour},
+		Config: cfg, pauses: newPauseWatch(), matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), counting: make(chan struct{}, countingTurns),
+		limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour},
 	}
 }
 
 func (s *server) serve(ctx context.Context, l net.Listener) error {
+	watching, stopWatching := context.WithCancel(context.Background())
+	defer stopWatching() // Only once the last command has been read.
+	go s.pauses.run(watching)
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)

@@ -17,7 +17,7 @@ func stopWithReplyUnread(t *testing.T, size int, wait time.Duration) (d *fronten
 	d = open(t, func(d *frontend) {
 		d.budget = 100 * time.Millisecond
 		d.StopBy = func() time.Time { return time.Now().Add(wait) }
-		d.fake.upgraded, d.fake.data["job"] = true, []byte(value)
+		d.fake.data["job"] = []byte(value)
 		d.fake.before = func(wire.Request, time.Duration) error {
 			begun <- true
 			return nil

@@ -102,8 +102,6 @@ func (l *load) sendBatch(ctx context.Context, d redisFrontend, conn *redis.Conn,
 		case !replied:
 			op.Outcome, _ = d.outcome(err)
 			survived = false
-		case err.Error() == "TRYAGAIN" && i < len(ops)-1: // More would have go-redis repeat the commands behind it.
-			op.Outcome = lincheck.NotApplied
 		default:
 			var documented bool
 			op.Outcome, documented = d.outcome(err)

@@ -124,7 +124,7 @@ func (r reply) response(op wire.Op) (wire.Response, error) {
 
 func failure(op wire.Op, text string) (wire.Response, error) {
 	switch word, _, _ := strings.Cut(text, " "); {
-	case word == "TRYAGAIN":
+	case word == "TRYAGAIN:", word == "TRYAGAIN": // The second is 0.2.0's, which runs are compared with.
 		// The caller cannot tell why. As overload, the run counts and reports it.
 		return wire.Response{}, fmt.Errorf("%w: %w: %s", router.ErrNotApplied, router.ErrOverloaded, text)
 	case word == "UNKNOWN":

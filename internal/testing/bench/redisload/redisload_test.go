@@ -54,6 +54,7 @@ func TestRepliesMeanWhatTheRouterWouldSay(t *testing.T) {
 		{wire.DeleteIfPresent, ":0\r\n", wire.No, nil},
 		{wire.Increment, "-ERR value is not an integer or out of range\r\n", wire.NotInteger, nil},
 		{wire.Get, "+OK\r\n", wire.Invalid, nil},
+		{wire.Put, "-TRYAGAIN: later\r\n", 0, router.ErrNotApplied},
 		{wire.Put, "-TRYAGAIN later\r\n", 0, router.ErrNotApplied},
 		{wire.Put, "-UNKNOWN perhaps\r\n", 0, router.ErrUnknown},
 		{wire.Put, "", 0, router.ErrUnknown},

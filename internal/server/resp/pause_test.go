@@ -1,0 +1,94 @@
+package resp
+
+import (
+	"net"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/rawio"
+)
+
+// Real processes are paused in package e2e. Here the watch is made to find that time has passed.
+func (d *frontend) wakeFrom(pause time.Duration) {
+	d.pauses.mu.Lock()
+	d.pauses.seen.Add(-int64(pause))
+	d.pauses.mu.Unlock()
+	d.pauses.catchUp()
+}
+
+// afterAPause returns a client for which meanwhile has run while its node stood still.
+func afterAPause(t *testing.T, pause time.Duration, meanwhile func(*client)) (*frontend, *client) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux is asked about a connection's state")
+	}
+	stands, wake := make(chan bool), make(chan bool)
+	d := open(t, func(d *frontend) {
+		d.port = tappedPort{d.port, func(_ *rawio.Conn, read []byte) {
+			if string(read) == "PING\r\n" {
+				close(stands)
+				<-wake
+			}
+		}}
+	})
+	c := d.dial()
+	c.send("PING")
+	<-stands
+	meanwhile(c)
+	time.Sleep(moment)
+	d.wakeFrom(pause)
+	close(wake)
+	c.expect("PONG")
+	return d, c
+}
+
+func TestAWriteThatHasWaitedOutALongPauseIsRefused(t *testing.T) {
+	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.send("SET a old", "GET a", "GET b", "DEL b") })
+	c.expect("-TRYAGAIN", "-TRYAGAIN", "nil", "-TRYAGAIN")
+	c.script("GET a => nil\nSET a new => OK")
+}
+
+func TestAWriteThatEndsAfterALongPauseIsRefusedToo(t *testing.T) {
+	set := encode("SET", "a", strings.Repeat("v", wire.MaxValueBytes))
+	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(set[:100]) })
+	c.sendRaw(set[100:])
+	c.expect("-TRYAGAIN")
+}
+
+func TestAShortPauseRefusesOnlyTheWritesOfAClientThatHasGone(t *testing.T) {
+	_, c := afterAPause(t, 2*leastPause, func(c *client) { c.send("SET a 1") })
+	c.expect("OK")
+	d, c := afterAPause(t, 2*leastPause, func(c *client) {
+		c.send("SET a 1")
+		c.Conn.(*net.TCPConn).CloseWrite() // The node cannot tell this from Close.
+	})
+	c.expect("-TRYAGAIN", "closed")
+	d.dial().script("GET a => nil")
+}
+
+func TestAPauseCostsAnIdleConnectionNothing(t *testing.T) {
+	d := open(t, nil)
+	c := d.dial()
+	c.script("SET a 1 => OK")
+	d.wakeFrom(time.Hour)
+	c.script("SET a 2 => OK")
+	d.dial().script("SET a 3 => OK")
+}
+
+func TestWaitingBehindOtherCommandsIsNoPause(t *testing.T) {
+	const writes = 3 * maxPipelineRequests
+	c := open(t, func(d *frontend) {
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Value) == "slow" {
+				time.Sleep(d.budget * 3 / 4)
+			}
+			return nil
+		}
+	}).dial()
+	c.sendRaw("SET a slow\r\n" + strings.Repeat("SET a 1\r\n", writes))
+	c.Conn.(*net.TCPConn).CloseWrite()
+	c.expect(append(slices.Repeat([]string{"OK"}, 1+writes), "closed")...)
+}

@@ -1,0 +1,111 @@
+package resp
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// This file has all that depends on which library a client is. Two libraries would turn
+// an ordinary error of one command into a wrong result, so they get an error that they must raise.
+
+// A quirk says whose command one may be.
+type quirk uint8
+
+const (
+	// After an error of the script of its incr, django-redis goes on with GET and SET, which lose
+	// concurrent increments. See journal/bugs/redis-libraries-miscount.md.
+	ofDjango quirk = 1 << iota
+
+	// phpredis 5 takes an error of SCAN for the end of the scan, and leaves most of it
+	// as the reply to the next command. See journal/bugs/phpredis-scan-shifts-replies.md.
+	ofPhpredis
+)
+
+// incrementScripts are the two forms of django-redis's script, without white space, and the flags of the Increment that each stands for.
+var incrementScripts = map[string]wire.Flags{
+	"returnredis.call('INCRBY',KEYS[1],ARGV[1])": 0,
+	"localexists=redis.call('EXISTS',KEYS[1])if(exists==1)thenreturnredis.call('INCRBY',KEYS[1],ARGV[1])elsereturnfalseend": wire.IfPresent,
+}
+
+const maxScriptBytes = 1 << 10
+
+func buildEval(c *conn, args [][]byte) *command {
+	if len(args) == 4 && len(args[0]) <= maxScriptBytes && is(args[1], "1") {
+		if flags, known := incrementScripts[string(bytes.Join(bytes.Fields(args[0]), nil))]; known {
+			return adding(+1)(c, args[2:]).withOptions(wire.Options{Flags: flags})
+		}
+	}
+	return refusing(unknownCommand("eval"))
+}
+
+// scanCursorAt has the commands whose errors phpredis misreads, and which argument is their cursor. Drover has only the first.
+var scanCursorAt = map[string]int{"SCAN": 1, "HSCAN": 2, "SSCAN": 2, "ZSCAN": 2}
+
+// quirkOfName is for a command of which only the name is known, as it was spelled.
+func quirkOfName(name []byte) quirk {
+	switch {
+	case string(name) == "EVAL":
+		return ofDjango
+	case bytes.HasSuffix(name, []byte("SCAN")) && scanCursorAt[string(name)] > 0: // The suffix spares other commands the map.
+		return ofPhpredis
+	}
+	return 0
+}
+
+// quirkOf takes a command as it was spelled.
+func quirkOf(args [][]byte) quirk {
+	switch q := quirkOfName(args[0]); {
+	case q == ofDjango && len(args) > 1 && bytes.HasPrefix(args[1], []byte("\n")), q == ofPhpredis && isScanOfPhpredis(args):
+		return q
+	}
+	return 0
+}
+
+// isScanOfPhpredis reports whether a scan has a cursor, and options as phpredis writes them. Most others put MATCH before COUNT.
+func isScanOfPhpredis(args [][]byte) bool {
+	atLeast := func(least int64, arg []byte) bool {
+		n, ok := parseInt(arg)
+		return ok && n >= least
+	}
+	at := scanCursorAt[string(args[0])]
+	if len(args) <= at || !atLeast(0, args[at]) {
+		return false
+	}
+	options := args[at+1:]
+	for _, name := range [...]string{"COUNT", "MATCH", "TYPE"} {
+		if len(options) >= 2 && string(options[0]) == name && (name != "COUNT" || atLeast(1, options[1])) {
+			options = options[2:]
+		}
+	}
+	return len(options) == 0
+}
+
+// ruledOutBy returns the libraries that never send a command. phpredis 5 greets in no way, and django-redis uses redis-py or a fork of it.
+func ruledOutBy(v *verb, args [][]byte) quirk {
+	switch {
+	case v.name == "hello", v.name == "command":
+		return ofPhpredis
+	case v.name != "client" || len(args) != 3 || !is(args[1], "LIB-NAME"):
+		return 0
+	case bytes.Contains(args[2], []byte("-py")):
+		return ofPhpredis
+	}
+	return ofPhpredis | ofDjango
+}
+
+// appendError appends an error reply to a command of this kind.
+func (q quirk) appendError(b []byte, text string) []byte {
+	// A line without a type is no reply of the protocol's, so a library raises it and does not send the command again.
+	untyped := func(b []byte) []byte { return append(b, appendError(nil, text)[1:]...) }
+	switch {
+	case q == ofDjango && strings.HasPrefix(text, tryAgain):
+		return appendError(b, "LOADING "+text) // redis-py takes this for a lost connection. It may send the script again, which is safe.
+	case q == ofDjango && strings.HasPrefix(text, unknown):
+		return untyped(b)
+	case q == ofPhpredis && !strings.HasPrefix(text, "NOAUTH"): // It throws only for an error among the keys.
+		return untyped(appendArray(appendCursor(b, 1), 1))
+	}
+	return appendError(b, text)
+}
