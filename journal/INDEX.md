@@ -44,6 +44,7 @@ Written by `go run ./tools/journal`.
 - [Moving data: tables, batches, or files](decisions/moving-data.md)
 - [Bounds for the whole node](decisions/node-bounds.md)
 - [Old disks](decisions/old-disks.md)
+- [The Redis port gives all libraries one final error](decisions/one-final-error.md)
 - [Overload](decisions/overload.md)
 - [The pace of moves](decisions/pacing.md)
 - [Links that pause](decisions/paused-links.md)
@@ -106,30 +107,23 @@ Written by `go run ./tools/journal`.
 - [A copied directory waits for the operator if another voter's last entry has rotted](bugs/copy-waits-for-a-rotten-entry.md)
 - [A copied directory can wait for a voter that runs 0.1.0](bugs/copy-waits-for-an-old-voter.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
-- [`DBSIZE` counts expired keys until their range is swept (open)](bugs/dbsize-counts-expired-keys.md)
-- [`DBSIZE` is refused if under 10,000 keys hold too much to read (open in part)](bugs/dbsize-refuses-a-slow-count.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A flood on many connections holds up another client's new sessions (open)](bugs/flood-takes-the-turns.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
 - [A fork goes unnoticed if what would show it is gone](bugs/fork-beyond-comparison.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
-- [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
-- [go-redis with `FullDuplex` sends a refused command again behind later ones of its key (open in part)](bugs/go-redis-reorders-a-stream.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [A repeated `init` can found a second cluster](bugs/init-founds-a-second-cluster.md)
 - [A key does not age while its range's nodes are down](bugs/keys-do-not-age-while-down.md)
 - [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
-- [A Redis command that is long on its way passes a failed write of its key (open)](bugs/late-command-passes-a-refusal.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
-- [A Redis library's own resend can apply a write twice (open)](bugs/library-resends-a-write.md)
 - [Two stores that were named as lost go on serving](bugs/lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bugs/move-never-catches-up.md)
 - [Once, a restarted node's reports never reached a planner again](bugs/node-never-heard-again.md)
-- [After a refused `TxPipeline`, older go-redis returns the values of other keys (open)](bugs/old-go-redis-shifts-replies.md)
 - [A split that 0.1.0 leads forgets what was written to an empty range (open)](bugs/old-leaders-split-forgets-size.md)
 - [A flood of new sessions at a node of 0.1.0 takes a small follower past its memory (open)](bugs/old-node-paces-no-sessions.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
@@ -150,8 +144,6 @@ Written by `go run ./tools/journal`.
 - [A leader whose clock stands still gives stale reads](bugs/stopped-clock-breaks-a-lease.md)
 - [Two histories failed the check of linearizability, and were lost](bugs/two-histories-were-not-cleared.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
-- [A Redis write passes a refusal that its node is held up in sending (open)](bugs/write-passes-a-held-up-refusal.md)
-- [After a second, a Redis write passes a later refusal of its key whose reply has not left (open)](bugs/write-passes-a-later-refusal.md)
 
 ## Closed bugs
 - [A client that used each session once could take a node past its memory](bugs/abandoned-sessions-exhaust-memory.md)
@@ -194,11 +186,13 @@ Written by `go run ./tools/journal`.
 - [Two nodes that dialed each other at once could stay apart for good](bugs/crossed-dials-never-connect.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bugs/damaged-node-is-called-empty.md)
+- [`DBSIZE` counts expired keys until their range is swept](bugs/dbsize-counts-expired-keys.md)
 - [`DBSIZE` of a small database gave a partial count when a node died](bugs/dbsize-counts-in-part.md)
 - [`DBSIZE` of a small database was only an estimate if it was slow to count](bugs/dbsize-estimates-a-slow-count.md)
 - [`DBSIZE` guesses while a range has no leader](bugs/dbsize-guesses.md)
 - [`DBSIZE` stays too high after deletions](bugs/dbsize-ignores-deletions.md)
 - [`DBSIZE` said 25,180 for 180 keys](bugs/dbsize-overestimates.md)
+- [`DBSIZE` is refused if under 10,000 keys hold too much to read](bugs/dbsize-refuses-a-slow-count.md)
 - [One dead node still ended a slow restore, once the others had restarted](bugs/dead-node-ends-a-restore-after-restarts.md)
 - [One dead node ended a slow restore](bugs/dead-node-ends-a-slow-restore.md)
 - [A dead node came back while its peers still could not reach it](bugs/dead-node-revives-unwell.md)
@@ -257,9 +251,11 @@ Written by `go run ./tools/journal`.
 - [An overload that overflows the queues between nodes deposes leaders](bugs/full-queues-depose-leaders.md)
 - [`FuzzMessage` fuzzed nothing](bugs/fuzz-message-fuzzes-nothing.md)
 - [A healthy cluster deleted a value for `GETDEL`, and threw the reply away](bugs/getdel-drops-its-value.md)
+- [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
 - [Many `GETDEL`s of long values at once still lost some](bugs/getdel-tries-crowd-each-other.md)
 - [A burst of `GETDEL`s of long values ended as `UNKNOWN` with no fault](bugs/getdels-take-no-credit-for-their-values.md)
 - [Reads that had been given up held up others for minutes](bugs/given-up-reads-hold-up-others.md)
+- [go-redis with `FullDuplex` sends a refused command again behind later ones of its key](bugs/go-redis-reorders-a-stream.md)
 - [go-redis still repeated a pipeline whose refused command ended with a read](bugs/go-redis-repeats-a-cut-pipeline.md)
 - [go-redis repeated a whole pipeline whose first command was refused](bugs/go-redis-repeats-a-pipeline.md)
 - [`/api/heat` keeps other clients out](bugs/heat-keeps-clients-out.md)
@@ -291,6 +287,7 @@ Written by `go run ./tools/journal`.
 - [A leader that restarted without its data held its followers](bugs/late-append-outlives-its-boot.md)
 - [A call that is held up revives a restore that has ended](bugs/late-claim-revives-a-restore.md)
 - [A client on a slow link threw away the answer to its question for the clock](bugs/late-clock-reading-is-dropped.md)
+- [A Redis command that is long on its way passes a failed write of its key](bugs/late-command-passes-a-refusal.md)
 - [A late manifest destroys the next backup in that place](bugs/late-manifest.md)
 - [A node that is late gets each write many times](bugs/late-node-gets-each-write-many-times.md)
 - [With one node dead and one late, a light client is refused as overload](bugs/late-peer-taken-for-overload.md)
@@ -298,6 +295,7 @@ Written by `go run ./tools/journal`.
 - [A leader that could reach no spare node tried the same repair for ever](bugs/leader-reaches-no-target.md)
 - [A leader that could not apply its entries gave out a stamp that was too old, and a write ended as unknown](bugs/leader-that-cannot-apply-tells-an-old-clock.md)
 - [In an overload, one answer that was less late than the others deposed leaders](bugs/less-late-answer-deposes-leaders.md)
+- [A Redis library's own resend can apply a write twice](bugs/library-resends-a-write.md)
 - [A link outlived its certificate, and any connection its authority](bugs/link-outlives-its-certificate.md)
 - [A log that relocates to make room fills the disk](bugs/log-copies-fill-the-disk.md)
 - [The scrub of the Raft log checks memory, and not the disk](bugs/log-scrub-reads-memory.md)
@@ -329,6 +327,7 @@ Written by `go run ./tools/journal`.
 - [A flood of new sessions took a small node past its memory](bugs/new-sessions-pass-the-memory.md)
 - [Nothing was repaired while the planner kept changing](bugs/no-repair-while-planners-change.md)
 - [An old disk wears away the evidence by restarting](bugs/old-disk-outboots-its-witness.md)
+- [After a refused `TxPipeline`, older go-redis returns the values of other keys](bugs/old-go-redis-shifts-replies.md)
 - [A heartbeat of an earlier boot made writes seem old](bugs/old-heartbeat-ages-writes.md)
 - [`GETDEL` destroyed a value that was far longer than its node expected, or whose leader died](bugs/old-value-finds-no-room.md)
 - [One bit of the manifest or the journal costs all of a node's data](bugs/one-bit-costs-all-data.md)
@@ -341,6 +340,7 @@ Written by `go run ./tools/journal`.
 - [An overload of all nodes cost every idle range its leader](bugs/overload-shuns-every-node.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
+- [A node that woke from a pause ran Redis writes whose clients had given up](bugs/paused-node-runs-an-old-write.md)
 - [After `hScan`, `sScan` or `zScan`, phpredis returned the values of other keys](bugs/phpredis-hscan-shifts-replies.md)
 - [After an error of `SCAN`, phpredis returned the values of other keys](bugs/phpredis-scan-shifts-replies.md)
 - [After a `scan` in another database, phpredis returned the values of other keys](bugs/phpredis-shifts-after-select.md)
@@ -462,6 +462,8 @@ Written by `go run ./tools/journal`.
 - [A write that waited in the socket behind a full pipeline passed one that got `TRYAGAIN`](bugs/write-behind-a-full-pipeline-passes.md)
 - [A Redis write behind a read of its key was refused for a stamp that was too high](bugs/write-behind-a-read-keeps-an-old-guess.md)
 - [A pipelined write passed a `GETSET` that had waited for room, and got `TRYAGAIN`](bugs/write-passes-a-getset-without-room.md)
+- [A Redis write passes a refusal that its node is held up in sending](bugs/write-passes-a-held-up-refusal.md)
+- [After a second, a Redis write passes a later refusal of its key whose reply has not left](bugs/write-passes-a-later-refusal.md)
 - [A pipelined write passes a `DEL` of several keys that gets `TRYAGAIN`](bugs/write-passes-a-refused-del.md)
 - [A write that arrived while its node was paused passed one that then got `TRYAGAIN`](bugs/write-passes-after-a-pause.md)
 - [A Redis write passed a refused `MSET` whose reply had not left](bugs/write-passes-an-untold-mset.md)
