@@ -98,7 +98,7 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 				restore()
 			}
 		}
-		spec.NodeFlags, spec.Settings = slices.Concat(given.NodeFlags, args), map[string]string{}
+		spec.NodeFlags, spec.Settings = slices.Concat(given.NodeFlags, ownMachines(spec.Binary), args), map[string]string{}
 		maps.Copy(spec.Settings, given.Settings)
 		maps.Copy(spec.Settings, *settings)
 		if spec.Dir == "" {
@@ -115,6 +115,14 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 		return out.print(report, err)
 	}
 	return cmd
+}
+
+// ownMachines returns the flags that have nodes read as they would on machines of their own, if they run this program.
+func ownMachines(binary string) []string {
+	if binary != "" {
+		return nil
+	}
+	return []string{"--" + faultinject.OwnMachineFlag}
 }
 
 // A faultProxy implements bench.FaultProxy.

@@ -50,7 +50,7 @@ that this is run in, which takes minutes the first time.`,
 		if *short && !flags.Changed("for") {
 			plan.Measure = 3 * time.Second
 		}
-		plan.WarmUp, spec.NodeFlags = plan.Measure/4, args
+		plan.WarmUp, spec.NodeFlags = plan.Measure/4, append(ownMachines(spec.Binary), args...)
 		if err := plan.Validate(); err != nil {
 			return cli.UsageError(cmd, err)
 		}

@@ -10,18 +10,20 @@ import (
 	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
-// nodeCommand is drover's, with two more flags. They are flags, which drover refuses, so
+// nodeCommand is drover's, with a few more flags. They are flags, which drover refuses, so
 // that a test that starts the wrong program cannot pass for want of its faults.
 func nodeCommand() *cobra.Command {
 	var (
-		proxy     string
-		readDelay time.Duration
+		proxy      string
+		readDelay  time.Duration
+		ownMachine bool
 	)
 	cmd := cli.NodeCommand(func(cfg *node.Config) (err error) {
-		cfg.Platform, err = faultinject.Platform(proxy, readDelay)
+		cfg.Platform, err = faultinject.Platform(cfg.Dir, proxy, readDelay, ownMachine)
 		return err
 	})
 	cmd.Flags().StringVar(&proxy, faultinject.ProxyFlag, "", "the `address` of the test that decides this node's faults")
 	cmd.Flags().DurationVar(&readDelay, "read-delay", 0, "add this to every read of a data file, as a slower disk would")
+	cmd.Flags().BoolVar(&ownMachine, faultinject.OwnMachineFlag, false, "take the other nodes and the clients on this machine to have clocks of their own")
 	return cmd
 }

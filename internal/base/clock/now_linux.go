@@ -29,11 +29,11 @@ type suspensions struct {
 	known atomic.Int64 // A time.Duration that never falls.
 }
 
-// precision is how short a suspension may go unnoticed until there is more.
-const precision = 500 * time.Microsecond
+// unnoticed is how short a suspension may be, and not count until there is another.
+const unnoticed = Precision / 2
 
 func (s *suspensions) total(lead int64, measure func() time.Duration) time.Duration {
-	if time.Duration(lead-s.lead.Load()).Abs() > precision {
+	if time.Duration(lead-s.lead.Load()).Abs() > unnoticed {
 		s.mu.Lock()
 		s.known.Store(max(s.known.Load(), int64(measure())))
 		s.lead.Store(lead)

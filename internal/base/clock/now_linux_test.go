@@ -10,7 +10,7 @@ import (
 func TestNowIsTheUnslewedClockAndTheTimeSuspended(t *testing.T) {
 	asleep := measureSuspended()
 	before, now, after := read(unix.CLOCK_MONOTONIC_RAW), Now(), read(unix.CLOCK_MONOTONIC_RAW)
-	if raw := now.Add(-asleep); raw < before.Add(-precision) || raw > after.Add(precision) {
+	if raw := now.Add(-asleep); raw < before.Add(-Precision) || raw > after.Add(Precision) {
 		t.Errorf("read %d between %d and %d, after %v of suspension", now, before, after, asleep)
 	}
 }

@@ -7,6 +7,10 @@ const (
 
 	// Receipts has entries carry readings of their range's clock. Logs and range states then keep track of those, and replicas tell their ages.
 	Receipts = V0_3
+
+	// VouchedReads has heartbeats name their machine and the last one heard, and forwards carry their sender's clock.
+	// A client's frames carry its clock to any node whose program is of this version.
+	VouchedReads = V0_3
 )
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.

@@ -96,6 +96,7 @@ func fill(fields reflect.Value) {
 func messages() []Message {
 	forward, answer := filled[Forward](), filled[Forward]()
 	forward.Request, answer.Response = &requests[7], &responses[2]
+	answer.Sent = 0 // Only a request has it.
 	return []Message{
 		{Kind: KindNotLeading, Range: 9, From: 1, To: 2, Extra: filled[Extra]()},
 		{Kind: KindAbsent, Range: 9, From: 1, To: 2},

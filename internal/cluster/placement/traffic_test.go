@@ -62,7 +62,7 @@ func (*chatter) Changed(ranges.NodeID)   {}
 func newChatter(m *model) *chatter {
 	c := &chatter{m: m, rangeMap: rangemap.New(1 << 63), news: make([]report.Report, len(m.nodes))}
 	for range m.nodes {
-		c.trackers = append(c.trackers, liveness.New(1, m.now, c))
+		c.trackers = append(c.trackers, liveness.New(1, 0, m.now, c))
 	}
 	for _, r := range m.ranges {
 		c.rangeMap.Merge(r.Route)

@@ -19,6 +19,8 @@ type pair struct {
 type end struct {
 	*Tracker
 	ratePercent time.Duration
+	origin      clock.Time
+	machine     clock.Machine
 	stalled     bool
 	deaf        bool
 	heartbeats  int
@@ -28,7 +30,7 @@ func (*end) Withdrawn(ranges.NodeID) {}
 func (*end) Changed(ranges.NodeID)   {}
 
 func newPair() *pair {
-	p := &pair{ends: [2]end{{ratePercent: 99}, {ratePercent: 101}}}
+	p := &pair{ends: [2]end{{ratePercent: 99, origin: 2e6}, {ratePercent: 101, origin: 1e15}}}
 	for i := range p.ends {
 		p.start(i, 1)
 	}
@@ -36,15 +38,18 @@ func newPair() *pair {
 }
 
 func (p *pair) start(i int, boot wire.Boot) {
-	p.ends[i].Tracker = New(boot, p.now(i), &p.ends[i])
+	p.ends[i].Tracker = New(boot, p.ends[i].machine, p.now(i), &p.ends[i])
 	p.ends[i].Share(ranges.NodeID(2-i), 1)
 }
 
 func (p *pair) now(i int) clock.Time {
-	return clock.Time(1 + i*1e15).Add(p.elapsed / 100 * p.ends[i].ratePercent)
+	return p.ends[i].origin.Add(p.elapsed / 100 * p.ends[i].ratePercent)
 }
 
 func (p *pair) peer(i int) *Peer { return p.ends[i].Peer(ranges.NodeID(2 - i)) }
+
+// vouched leaves it to the first end's own clock to tell whether support lasts.
+func (p *pair) vouched() clock.Voucher { return clock.Voucher{From: 1, By: 1} }
 
 func (p *pair) run(d time.Duration) {
 	for range d / time.Millisecond {
@@ -68,7 +73,7 @@ func TestLeaseEndsBeforeItsSupport(t *testing.T) {
 			p.ends[rng.IntN(2)].deaf = rng.IntN(2) == 0
 		}
 		p.run(time.Millisecond)
-		if epoch := p.peer(0).Epoch(); p.peer(0).Supports(epoch, p.now(0)) {
+		if epoch := p.peer(0).Epoch(); p.peer(0).Supports(epoch, p.now(0), p.vouched()) {
 			epochs[epoch] = true
 			if p.peer(1).GivenEpoch() != epoch {
 				t.Fatalf("at %v the slow clock relies on epoch %d, which has ended", p.elapsed, epoch)
@@ -99,7 +104,7 @@ func TestRestartWaitsOutForgottenSupport(t *testing.T) {
 	for p.now(1) < p.ends[1].VotesFrom() {
 		p.run(time.Millisecond)
 	}
-	if p.peer(0).Supports(epoch, p.now(0)) {
+	if p.peer(0).Supports(epoch, p.now(0), p.vouched()) {
 		t.Fatal("the restarted node may vote while its old support is relied on")
 	}
 }
@@ -135,7 +140,7 @@ func TestNodesThatShareNothingFallSilent(t *testing.T) {
 func TestNoPardonHoldsForANodeThatHearsNothing(t *testing.T) {
 	const deaf, sound = ranges.NodeID(2), ranges.NodeID(3)
 	now := clock.Time(1)
-	tracker := New(1, now, &end{})
+	tracker := New(1, 0, now, &end{})
 	tracker.Share(deaf, 1)
 	tracker.Share(sound, 1)
 	p := tracker.Peer(deaf)
@@ -230,5 +235,48 @@ func TestAJamIsHeardOfBeforeTheFirstHeartbeat(t *testing.T) {
 	one.Jammed(p.now(0))
 	if !one.Narrow(p.now(0)) {
 		t.Error("the news was dropped")
+	}
+}
+
+func TestOnlyASupporterOnTheSameClockNeedsNoVoucher(t *testing.T) {
+	for name, c := range map[string]struct {
+		machines [2]clock.Machine
+		ahead    time.Duration // The second end's clock.
+		want     bool
+	}{
+		"one machine":            {[2]clock.Machine{7, 7}, 0, true},
+		"two machines":           {[2]clock.Machine{7, 8}, 0, false},
+		"unknown machines":       {[2]clock.Machine{0, 0}, 0, false},
+		"a clone that is ahead":  {[2]clock.Machine{7, 7}, 5 * time.Millisecond, false},
+		"a clone that is behind": {[2]clock.Machine{7, 7}, -5 * time.Millisecond, false},
+	} {
+		p := &pair{ends: [2]end{
+			{ratePercent: 100, origin: 1e9, machine: c.machines[0]},
+			{ratePercent: 100, origin: clock.Time(1e9).Add(c.ahead), machine: c.machines[1]},
+		}}
+		p.start(0, 1)
+		p.start(1, 1)
+		p.run(time.Second)
+		epoch := p.peer(0).Epoch()
+		if !p.peer(0).Supports(epoch, p.now(0), p.vouched()) || p.peer(0).Supports(epoch, p.now(0), clock.Voucher{}) != c.want {
+			t.Errorf("%s: without a voucher, support should count: %v", name, c.want)
+		}
+	}
+}
+
+// A stalled disk stops the renewals just as shunning does.
+func TestSupportThatIsNotRenewedConfirmsWhileItLasts(t *testing.T) {
+	p := newPair()
+	p.run(time.Second)
+	p.ends[0].stalled = true
+	epoch := p.peer(0).Epoch()
+	for _, want := range []bool{true, true, false} {
+		mark := p.ends[0].Mark()
+		p.ends[0].Ask(p.peer(0), mark)
+		p.run(2 * time.Millisecond)
+		if got := p.peer(0).Confirms(epoch, mark); got != want {
+			t.Errorf("at %v: confirmed = %v", p.elapsed, got)
+		}
+		p.run(SupportDuration * 2 / 3)
 	}
 }

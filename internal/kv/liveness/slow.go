@@ -12,7 +12,7 @@ import (
 
 // A node that finds a peer slow accuses it in its heartbeats, and the peer transfers its leaderships.
 // If the peer is too far behind for that, the node also shuns it: the peer's heartbeats then renew
-// neither the support nor the echo. The support runs out just as if they were lost, so shunning
+// no support, though they still confirm reads while it lasts. The support runs out just as if they were lost, so shunning
 // cannot make a lease unsafe. A replica that finds no leader has the shunning suspended, which is
 // a pardon. See journal/decisions/slow-nodes.md.
 //

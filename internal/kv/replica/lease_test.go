@@ -14,6 +14,9 @@ import (
 
 const start = clock.Time(time.Hour)
 
+// sentAtStart vouches for a request that was sent then.
+var sentAtStart = clock.Voucher{From: 1, By: start}
+
 type noWatcher struct{}
 
 func (noWatcher) Withdrawn(ranges.NodeID) {}
@@ -38,7 +41,7 @@ func TestALeaseNeedsAMajorityOfEachVoterSet(t *testing.T) {
 		"joint, a voter of both sets":  {joint, [3]wire.Epoch{epoch, 0, 0}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			peers := liveness.New(1, start, noWatcher{})
+			peers := liveness.New(1, 0, start, noWatcher{})
 			replicas := []ranges.Replica{{ID: 1, Node: 1, Role: c.roles[0]}}
 			var followers []follower
 			for i, answered := range c.answered {
@@ -48,13 +51,13 @@ func TestALeaseNeedsAMajorityOfEachVoterSet(t *testing.T) {
 				followers = append(followers, follower{id: member.ID, peer: peers.Peer(member.Node), epoch: answered})
 			}
 			l := newLease(1, replicas, followers, 0, ranges.Span{})
-			if got := l.holds(start.Add(liveness.SupportDuration / 2)); got != c.want {
+			if got := l.holds(start.Add(liveness.SupportDuration/2), sentAtStart); got != c.want {
 				t.Errorf("holds = %v", got)
 			}
 			if got := l.confirmedAfter(start - 1); got != c.want {
 				t.Errorf("confirmedAfter = %v", got)
 			}
-			if l.holds(start.Add(liveness.SupportDuration * 98 / 100)) {
+			if l.holds(start.Add(liveness.SupportDuration*98/100), sentAtStart) {
 				t.Error("the lease leaves no margin for two clocks that each drift by 1%")
 			}
 			if l.confirmedAfter(start) {
@@ -89,7 +92,7 @@ func TestWhatEndsLeaseSupport(t *testing.T) {
 		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			peers := liveness.New(1, start, noWatcher{})
+			peers := liveness.New(1, 0, start, noWatcher{})
 			heartbeat(peers, start)
 			s := leaseSupport{leader: leader, peer: peers.Peer(node), term: term, epoch: peers.Peer(node).GivenEpoch()}
 			c.event(&s, peers)

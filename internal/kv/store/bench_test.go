@@ -57,7 +57,7 @@ func BenchmarkGet(b *testing.B) {
 			for b.Loop() {
 				i := t.rand.IntN(count)
 				binary.BigEndian.PutUint64(key, uint64(i))
-				if _, lookup := t.leaders[i].store.TryGet(ranges.FirstRange+ranges.RangeID(i), key, nil, t.now); lookup != replica.Found {
+				if _, lookup := t.leaders[i].store.TryGet(ranges.FirstRange+ranges.RangeID(i), key, nil, t.now, clock.Voucher{From: 1, By: t.now}); lookup != replica.Found {
 					b.Fatalf("a read ends as %d", lookup)
 				}
 			}

@@ -24,6 +24,9 @@ func (s *Store) sendHeartbeat(to ranges.NodeID, heartbeat *wire.Heartbeat) {
 	if s.node.Settings.ClusterVersion < version.LinkCounts {
 		heartbeat.Taken = 0
 	}
+	if s.node.Settings.ClusterVersion < version.VouchedReads {
+		heartbeat.Heard, heartbeat.Machine = 0, 0
+	}
 	s.messagesSent++
 	s.env.Send(to, &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: heartbeat})
 }

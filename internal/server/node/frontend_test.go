@@ -29,7 +29,7 @@ type stuckDisk chan struct{}
 
 func (stuckDisk) Prefetch(store.Reads) {}
 
-func (stuckDisk) TryGet(_ ranges.RangeID, key, buf []byte, _ clock.Time) ([]byte, replica.Lookup) {
+func (stuckDisk) TryGet(_ ranges.RangeID, key, buf []byte, _ clock.Time, _ clock.Voucher) ([]byte, replica.Lookup) {
 	if string(key) == "cached" {
 		return append(buf, key...), replica.Found
 	}

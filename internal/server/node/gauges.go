@@ -84,6 +84,7 @@ func (h *storeHost) collectStore(report gauge) {
 	report("replicas_waiting", "Replicas that have lost their data, and wait for a copy.", int64(f.Waiting))
 	report("leaders", "Ranges that this node leads.", int64(f.Leaders))
 	report("elections_total", "Elections won because a leader was missed. Leadership transfers and splits do not count.", f.Elections)
+	report("reads_confirmed_total", "Reads that waited for a follower to confirm their leader, since there was no lease or nobody vouched for it.", f.ConfirmedReads)
 	report("garbage_replicas", "Removed replicas whose data is not yet deleted.", int64(f.Garbage))
 	report("pending_bytes", "Writes that are accepted and not yet applied.", int64(f.PendingBytes))
 	report("session_bytes", "Memory in which replicas remember writes, so that a retry applies once.", f.SessionBytes)

@@ -42,6 +42,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
+	if cfg.Platform.Clock != nil {
+		clock.Use(cfg.Platform.Clock)
+	}
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // The loop keeps its processor while it waits for the disk.
 	dir, err := identity.Open(cfg.Dir)
 	if err != nil {

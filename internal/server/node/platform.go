@@ -13,12 +13,15 @@ import (
 	"github.com/drover-kv/drover/internal/net/transport"
 )
 
-// A Platform is the network and the file system that a node runs on. A field that is zero
+// A Platform is the network, the file system and the clock that a node runs on. A field that is zero
 // stands for the operating system's, and drover leaves them all so. drover-lab sets them
 // to inject faults beneath the same code.
 type Platform struct {
 	// Dialer opens every connection that the node makes.
 	Dialer transport.Dialer
+
+	// Clock is the whole process's, and names its machine.
+	Clock *clock.Substitute
 
 	// WrapLogFile is laid over each file of the Raft log.
 	WrapLogFile func(raftlog.OSFile) raftlog.OSFile

@@ -111,9 +111,9 @@ func TestAWriteThroughAFrozenNodeAppliesOnce(t *testing.T) {
 // buildFrozen builds a program whose clock stands still while it is stopped.
 func buildFrozen(t *testing.T, program string) string {
 	dir := t.TempDir()
-	original, _ := filepath.Abs("../../base/clock/now.go")
+	added, _ := filepath.Abs("../../base/clock/frozen.go")
 	frozen, _ := filepath.Abs("testdata/frozenclient/now.go.txt")
-	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: frozen}})
+	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{added: frozen}})
 	check(t, os.WriteFile(dir+"/overlay.json", overlay, 0o600))
 	if out, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", dir+"/overlay.json", "-o", dir+"/program", program).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -23,9 +24,12 @@ import (
 
 // Platform returns what a node must run on to obey the Proxy at proxyAddr, and to have
 // readDelay added to every read of a data file. The delay needs no Proxy, so that it also
-// serves on many machines. With neither, the result is zero, as it is in drover.
-func Platform(proxyAddr string, readDelay time.Duration) (node.Platform, error) {
+// serves on many machines. For ownMachine see OwnMachineFlag. With none of them, the result is zero, as it is in drover.
+func Platform(dir, proxyAddr string, readDelay time.Duration, ownMachine bool) (node.Platform, error) {
 	var p node.Platform
+	if ownMachine || proxyAddr != "" {
+		p.Clock = &clock.Substitute{Machine: machineOf(dir)}
+	}
 	if readDelay > 0 {
 		p.DataFS = dataFS{vfs.Default, soundAgent(), readDelay}
 	}
@@ -36,7 +40,7 @@ func Platform(proxyAddr string, readDelay time.Duration) (node.Platform, error) 
 	if err != nil {
 		return p, fmt.Errorf("--%s: %w", ProxyFlag, err)
 	}
-	p.DataFS = dataFS{vfs.Default, a, readDelay}
+	p.DataFS, p.Clock.Read = dataFS{vfs.Default, a, readDelay}, a.clock.read
 	p.WrapLogFile = func(f raftlog.OSFile) raftlog.OSFile { return logFile{f, a, raftlog.IsMark(f)} }
 	p.DiskSize, p.Drops, p.MaxPinnedBytes = a.diskSize, a.drops, a.faults.Load().PinLimit
 	if !a.faults.Load().Direct {
@@ -69,6 +73,7 @@ func dialThrough(ctx context.Context, proxy, addr string) (net.Conn, error) {
 // faults from that, and sends Reports on it.
 type agent struct {
 	faults atomic.Pointer[faults]
+	clock  slowClock
 	mu     sync.Mutex
 	out    *json.Encoder
 }
@@ -91,6 +96,7 @@ func connect(proxy string) (*agent, error) {
 		f := new(faults) // A connection that breaks leaves a sound node.
 		err := in.Decode(f)
 		a.faults.Store(f)
+		a.clock.lose(f.ClockLoses)
 		return err == nil
 	}
 	_ = a.out.Encode(greeting{}) // If this fails, so does the read.

@@ -1,8 +1,8 @@
 // Package faultinject lets the process that started a node cut its links, slow its
-// disk and watch its replicas, with no privileges.
+// disk or its clock and watch its replicas, with no privileges.
 //
 // The test holds a Proxy for each node, and starts that node as `drover-lab node` with the
-// Proxy's Flag. That command runs the node on a Platform, whose dialer and file system obey
+// Proxy's Flag. That command runs the node on a Platform, whose dialer, file system and clock obey
 // the Proxy. The drover program does not import this package.
 //
 // The node opens TCP connections to its Proxy, each beginning with one JSON line.
@@ -38,6 +38,7 @@ type faults struct {
 	Disk        Disk
 	Room        Room
 	LoseAppends bool
+	ClockLoses  float64
 	PinLimit    int64
 	Direct      bool // The Proxy relays no connections, and wants no Reports.
 }

@@ -20,7 +20,7 @@ func must[T any](v T, err error) T {
 
 // Otherwise a benchmark would measure nodes other than those that ship.
 func TestWithoutFaultsANodeRunsOnTheOperatingSystem(t *testing.T) {
-	if p := must(Platform("", 0)); !reflect.ValueOf(p).IsZero() {
+	if p := must(Platform(t.TempDir(), "", 0, false)); !reflect.ValueOf(p).IsZero() {
 		t.Errorf("the platform is %+v", p)
 	}
 }
@@ -80,7 +80,7 @@ func TestAStallHoldsTheDiskButNotReports(t *testing.T) {
 
 func TestAReadDelayTouchesOnlyTheDataFiles(t *testing.T) {
 	const delay = 20 * time.Millisecond
-	p := must(Platform("", delay))
+	p := must(Platform(t.TempDir(), "", delay, false))
 	file := must(p.DataFS.Open("fs.go"))
 	defer file.Close()
 	began := time.Now()

@@ -76,6 +76,9 @@ func (p *Proxy) SetPinLimit(bytes int64) { p.change(func(f *faults) { f.PinLimit
 // restarts. Its other messages pass, as where the network loses only large packets.
 func (p *Proxy) LoseAppends(lose bool) { p.change(func(f *faults) { f.LoseAppends = lose }) }
 
+// SlowClock has the clock of the running node lose a share of the time that passes: 0 if it is sound, and 1 if it stands still.
+func (p *Proxy) SlowClock(share float64) { p.change(func(f *faults) { f.ClockLoses = share }) }
+
 func (p *Proxy) change(edit func(*faults)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -54,6 +54,8 @@ type cluster struct {
 
 	trace  io.Writer
 	digest uint64
+
+	slowSpells []*slowSpell
 }
 
 // A moment is something worth counting, and worth a fault aimed at it.

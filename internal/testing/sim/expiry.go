@@ -100,7 +100,7 @@ func (c *cluster) overdue(l life, key string, op *lincheck.Op) bool {
 		}
 	}
 	creep := l.ttl / 1e6 * time.Duration(crystalPPM+max(c.profile.driftPPM, crystalPPM))
-	return l.ttl > 0 && op.Call > since+l.ttl+creep+creep/50+time.Second
+	return l.ttl > 0 && op.Call > since+l.ttl+creep+creep/50+c.mostLost(since, op.Call)+time.Second
 }
 
 // after returns what req makes of l, and its answer. Whether one deadline is later than another

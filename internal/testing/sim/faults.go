@@ -21,6 +21,8 @@ var allFaults = []fault{
 	{"kill", func(n *node) func() { n.stop(false); return n.start }},
 	{"blackout", blackout},
 	{"pause", pause},
+	{"freeze", freeze},
+	{"slew", slew},
 	{"stall", stall},
 	{"slow", slow},
 	{"starve", starve},

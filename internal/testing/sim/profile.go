@@ -27,6 +27,8 @@ type profile struct {
 	// With stamps, writes have them. With oldClients too, those of every other client have not.
 	stamps, oldClients bool
 
+	mixedConnections bool // Clients have each kind of connection in turn. Otherwise all have steady ones.
+
 	latency    time.Duration // One way.
 	sync       time.Duration
 	flush      time.Duration // From a request to flush the data until it is durable.
@@ -139,6 +141,7 @@ func drawProfile(d dice) profile {
 		p.driftPPM = min(p.driftPPM, crystalPPM)
 	}
 	p.stamps, p.oldClients = true, p.clients%2 == 0
+	p.mixedConnections = true
 	return p
 }
 

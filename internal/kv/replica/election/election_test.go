@@ -14,7 +14,7 @@ import (
 func alone() View {
 	const now = clock.Time(time.Hour)
 	return View{
-		Now: now, Rand: rand.New(rand.NewPCG(1, 1)), Self: 1, Peers: liveness.New(1, now, nil),
+		Now: now, Rand: rand.New(rand.NewPCG(1, 1)), Self: 1, Peers: liveness.New(1, 0, now, nil),
 		Desc: &ranges.Descriptor{ID: 7, Replicas: []ranges.Replica{{ID: 1, Node: 1, Role: ranges.Voter}, {ID: 2, Node: 2, Role: ranges.Voter}}},
 	}
 }

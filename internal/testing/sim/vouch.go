@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+// This file has the faults in which a node's clock loses time, and the clients' part in finding that out.
+
+// A connection is how a client's requests come by their vouchers.
+type connection uint8
+
+const (
+	// A steady connection has been in use since its node started, by a client with a perfect clock.
+	steadyConnection connection = iota
+	// An own connection has carried only this client's requests. So the first finds it new, and later ones may find it idle.
+	ownConnection
+	// An unvouched one is of a client of 0.2.0, or of one on the node's machine.
+	unvouchedConnection
+	connectionKinds
+)
+
+// vouch returns the voucher that p makes, as it arrives, for a request that the client sent at a true time.
+func (cl *client) vouch(p *process, sent time.Duration) clock.Voucher {
+	switch cl.connection {
+	case steadyConnection:
+		return p.steadyVoucher(sent)
+	case ownConnection:
+		if cl.askers[p] == nil {
+			cl.askers[p] = new(clock.Asker)
+		}
+		slowest := -time.Duration(min(cl.c.profile.driftPPM, maxDriftPPM)) // A slow clock vouches for the most.
+		return p.vouchWith(cl.askers[p], sent+sent/1000*slowest/1000)
+	}
+	return clock.Voucher{}
+}
+
+func (p *process) steadyVoucher(sent time.Duration) clock.Voucher {
+	asker := p.steady
+	return p.vouchWith(&asker, sent)
+}
+
+func (p *process) vouchWith(a *clock.Asker, sent time.Duration) clock.Voucher {
+	a.Hear(clock.Time(sent), p.Now())
+	return a.Vouch(clock.Time(sent))
+}
+
+// vouchers returns those with which p is likeliest to serve a read now. A clock that has kept time needs no other's
+// word, so for that it is one that no client could give.
+func (p *process) vouchers() []clock.Voucher {
+	if !p.losesTime {
+		return []clock.Voucher{{From: 1, By: 1}}
+	}
+	return []clock.Voucher{p.steadyVoucher(p.c.now), p.vouchWith(new(clock.Asker), p.c.now), {}}
+}
+
+// maxDriftPPM is what Drover assumes of a sound clock.
+const maxDriftPPM = 10_000
+
+// freeze is a pause in which the node's clock stands still.
+func freeze(n *node) func() {
+	if n.running() {
+		n.pause()
+		n.process.thaw = n.slowClockBy(1_000_000)
+	}
+	return n.resume
+}
+
+// slew slows a node's clock, by as much as a time daemon may or far more. The node is often cut off too, as only then does it matter.
+func slew(n *node) func() {
+	restore := n.slowClockBy(oneOf[int64](n.c.dice, 83_000, 500_000, 900_000))
+	if n.c.chance(0.3) {
+		return restore
+	}
+	mend := isolate(n)
+	return func() { restore(); mend() }
+}
+
+// endFreeze lets the clock of a frozen process run again.
+func (p *process) endFreeze() {
+	if thaw := p.thaw; thaw != nil {
+		p.thaw = nil
+		thaw()
+	}
+}
+
+// slewed reports whether the node's clock is too slow for it to keep any promise about time.
+func (n *node) slewed() bool { return len(n.rates) > 0 }
+
+// A slowSpell is a time in which some node's clock loses time. The keys of the ranges that it leads age no faster.
+type slowSpell struct{ from, until time.Duration }
+
+// mostLost returns how much time the nodes' clocks may have lost between two moments.
+func (c *cluster) mostLost(from, until time.Duration) (lost time.Duration) {
+	for _, s := range c.slowSpells {
+		lost += max(min(s.until, until)-max(s.from, from), 0)
+	}
+	return lost
+}
+
+func (n *node) slowClockBy(ppm int64) (restore func()) {
+	set := func() { n.setClockRate(slices.Min(n.rates)) }
+	if len(n.rates) == 0 {
+		n.rates = []int64{n.gainPPM}
+	}
+	spell := &slowSpell{from: n.c.now, until: forever}
+	n.rates, n.c.slowSpells = append(n.rates, -ppm), append(n.c.slowSpells, spell)
+	set()
+	return func() {
+		i := 1 + slices.Index(n.rates[1:], -ppm)
+		n.rates = slices.Delete(n.rates, i, i+1)
+		set()
+		spell.until = n.c.now
+		if len(n.rates) == 1 {
+			n.rates = nil
+		}
+		if n.process != nil {
+			n.process.turnIn(0) // Its timer was set by the slow clock.
+		}
+	}
+}
