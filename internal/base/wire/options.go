@@ -26,6 +26,7 @@ type Options struct {
 }
 
 // NoRoom is the Options.Room for which any value is too long, unless it is empty. Zero would mean no limit.
+// Leaders of version 0.2.0 put it in their entries.
 const NoRoom = 1
 
 // A Digest stands for a value.

@@ -24,6 +24,14 @@ func AskClock(id ranges.RangeID, key []byte) Request {
 	return Request{Op: Get, Range: id, Key: key, Options: Options{Flags: ReturnClock}}
 }
 
+// LacksStamp reports whether q is a write that a retry could apply twice. The answer must be NeedsStamp.
+func (q *Request) LacksStamp() bool { return q.Op.Writes() && q.Stamp == 0 }
+
+// NeedsStamp refuses a write as Forgotten. A client of 0.2.0 that has found its cluster too old for stamps then reads the clock again.
+func NeedsStamp() Response {
+	return Response{Code: Forgotten, Detail: "the write has no stamp: rebuild the program with a Go client of release 0.2.0 or later"}
+}
+
 // A Stamper is what a client knows of one range's clock, and gives writes their Request.Stamp.
 //
 // No write applies twice, however wrong it is. A stamp that is too low only has its write refused as Forgotten, and one

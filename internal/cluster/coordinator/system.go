@@ -41,8 +41,7 @@ func (s *system) do(ctx context.Context, req wire.Request) (wire.Response, error
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.id.Seq++
-		req.ID, req.Since = s.id, s.env.Now()
-		req.Deadline = req.Since.Add(SystemTimeout)
+		req.ID, req.Deadline = s.id, s.env.Now().Add(SystemTimeout) // It is sent once, and so needs no stamp.
 	}
 	resp, err := s.env.Submit(ctx, &req)
 	if err != nil || resp.Code > wire.No {

@@ -11,25 +11,17 @@ import (
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
-// This file is the leader's part in a range's sessions: it keeps the range's clock,
-// says how old each write is, and chooses how long sessions are remembered. Replicas
-// forget only as the log tells them to, so that they stay equal.
-//
-// A forgotten write cannot apply again if it has a stamp: see wire.Request. One of an old client, or in a
-// cluster whose upgrade is not finished, has only an age, and is safe for this reason. Between any two entries the
-// range's clock gains no more than real time does, and an attempt's age is no less than
-// the real time since the first attempt that may have applied. So the clock less the age
-// is no later than the clock was when that attempt applied, and the range refuses every
-// attempt from an unknown session that dates from before what it has forgotten.
-// Where a node's clock has stood still, Since and dates.go make up for it.
+// This file is the leader's part in a range's sessions: it keeps the range's clock, tells it to clients,
+// and chooses how long sessions are remembered. Replicas forget only as the log tells them to, so that
+// they stay equal. A write's stamp keeps it from applying again once it is forgotten: see wire.Request.
 
 const (
 	// longRetention is how long a range remembers an idle session. It covers a client's
-	// retries, and the margins for drift that each node on their way adds to their age.
+	// retries, and a margin for drift.
 	longRetention = wire.RetryWindow + 8*time.Second
 
 	// shortRetention replaces it while the node of any replica has too many sessions. It covers
-	// retries for shortRetryWindow, which is enough for an election, and those margins. The log has room only for whole seconds.
+	// retries for shortRetryWindow, which is enough for an election, and that margin. The log has room only for whole seconds.
 	shortRetention   = shortRetryWindow + time.Second
 	shortRetryWindow = 5 * time.Second
 
@@ -38,9 +30,6 @@ const (
 
 	// pacedLife covers the life of a session under shortRetention, with a stamp that is as far ahead again.
 	pacedLife = 15 * time.Second
-
-	// unpacedFactor times MaxSessionBytes is more than paced sessions come to.
-	unpacedFactor = 3
 
 	// A write whose stamp is further ahead can keep its session for nine times as long, so it counts as farStampCost new
 	// sessions. Clients send those in a burst, when their ranges' clocks have lost time, so room is saved up for farStampsSaved.
@@ -80,29 +69,11 @@ func (r *Replica) sessionGap() time.Duration {
 // swellsSessions reports whether req must wait because the sessions of one of the range's nodes are far beyond their budget.
 // Pacing bounds what heads leave there, but not the results of links behind them, nor long values. A link is sent again once it is the head.
 // Long values must wait sooner, so that they slow no others.
-//
-// A short value waits only if pacing has failed, as when a node of version 0.1.0 forwards a flood. Even then
-// one in a session that is in use takes the place of another.
 func (r *Replica) swellsSessions(req *wire.Request) bool {
-	limit := r.env.MaxSessionBytes
-	switch {
-	case req.Options.KeepsLong():
+	if limit := r.env.MaxSessionBytes; req.Options.KeepsLong() {
 		return r.sessionBytes > maxLongKeptBytes || limit != 0 && r.env.SessionBytes.Load() > limit/2 || r.sessionGap() != 0
-	case req.Unanswered > 0:
-		return r.sessionGap() != 0
 	}
-	return limit != 0 && r.env.SessionBytes.Load() > unpacedFactor*limit && statemachine.KeepsValue(req) && !r.state.KeepsResults(req.ID.Session)
-}
-
-// keepingLess returns req, or a copy that need not wait if only a short old value would make it. Its client is told that
-// the value is too long, and writes again on condition that the key still holds that. The session then keeps none of it.
-func (r *Replica) keepingLess(req *wire.Request) *wire.Request {
-	if req.Options.Room == 0 || req.Options.KeepsLong() || req.Unanswered > 0 || r.lead == nil || !r.swellsSessions(req) {
-		return req
-	}
-	less := *req
-	less.Options.Room = wire.NoRoom
-	return &less
+	return req.Unanswered > 0 && r.sessionGap() != 0
 }
 
 // tellClock answers wire.AskClock. Only a session that is used from now on can get that stamp refused, and no sooner
@@ -146,19 +117,6 @@ func (r *Replica) takeFarStamp(req *wire.Request) bool {
 	}
 	f.taken = max(f.taken, now.Add(-farStampsSaved)).Add(farStampCost * gap * time.Duration(statemachine.SessionWeight(req)))
 	return true
-}
-
-// Since returns req.Since, less any time that this node's clock is known to have lost after it.
-func (s *Shared) Since(req *wire.Request) clock.Time {
-	if s.Thaw == nil {
-		return req.Since
-	}
-	return s.Thaw(req.Since)
-}
-
-// age returns no less than the real time from req.Since until now.
-func (r *Replica) age(req *wire.Request, now clock.Time) time.Duration {
-	return clock.AtMost(max(now.Sub(r.env.Since(req)), 0))
 }
 
 // localMillisecond is how far this node's clock must advance for the range's to gain
@@ -219,7 +177,7 @@ func (r *Replica) deleteForgotten() {
 
 // proposeClockEntry proposes an entry that only advances the range's clock.
 func (r *Replica) proposeClockEntry() {
-	r.propose(statemachine.AppendWrites(nil, r.timing(r.env.Now()), nil, nil, nil))
+	r.propose(statemachine.AppendWrites(nil, r.timing(r.env.Now()), nil, nil))
 }
 
 func (r *Replica) timing(now clock.Time) statemachine.Timing {

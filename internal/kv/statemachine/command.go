@@ -64,19 +64,13 @@ func appendMillis(b []byte, d time.Duration) []byte { return codec.AppendInt(b, 
 
 func readMillis(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
 
-// roundAge rounds up to whole milliseconds, and adds one more: a leader carries the fraction
-// of one from entry to entry, so the range's clock can gain that much between two of them.
-func roundAge(age time.Duration) time.Duration {
-	return age.Truncate(time.Millisecond) + 2*time.Millisecond
-}
-
 // A Write is one write of a batch. Its slices point into the entry.
 type Write struct {
 	Op         wire.Op
 	decided    bool   // See result.
 	Unanswered uint16 // See wire.Request.
 	ID         wire.WriteID
-	Age        time.Duration // From the request's Since until its entry was proposed.
+	Age        time.Duration // Since its first attempt. Only earlier versions propose one, and their entries must apply as they did.
 	Stamp      time.Duration // See wire.Request. A write that has one has no Age, and it is encoded as a negative one.
 
 	Key, Value, Expected []byte
@@ -141,20 +135,16 @@ func WriteBytes(req *wire.Request) int {
 	return bytes
 }
 
-// AppendWrites appends the command that carries the requests. Their ages must come
-// from the same reading of the leader's clock as t.Elapsed does.
+// AppendWrites appends the command that carries the requests.
 //
 // It decides the conditional writes whose keys are in known, which must be what they
 // hold just before this entry. It removes from known the keys that it writes.
-func AppendWrites(b []byte, t Timing, requests []*wire.Request, age func(*wire.Request) time.Duration, known Values) []byte {
+func AppendWrites(b []byte, t Timing, requests []*wire.Request, known Values) []byte {
 	kind := len(b)
 	b = t.append(append(b, kindWrites))
 	for _, req := range requests {
 		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
 		w.Options, w.Unanswered, w.Stamp = req.Options, req.Unanswered, req.Stamp
-		if w.Stamp == 0 {
-			w.Age = roundAge(age(req))
-		}
 		known.decide(&w)
 		b = w.append(b)
 		if w.decided {

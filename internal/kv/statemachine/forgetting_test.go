@@ -3,7 +3,6 @@ package statemachine
 import (
 	"reflect"
 	"testing"
-	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -49,7 +48,7 @@ func TestRecordsThatWaitToBeDeletedChangeNoState(t *testing.T) {
 		for id := first; id <= sessions; id += step {
 			reqs = append(reqs, &wire.Request{Op: wire.Put, Key: []byte("n"), ID: wire.WriteID{Session: id, Seq: 1}})
 		}
-		writes, _ := DecodeWrites(AppendWrites(nil, timing, reqs, func(*wire.Request) time.Duration { return 0 }, nil))
+		writes, _ := DecodeWrites(AppendWrites(nil, timing, reqs, nil))
 		var b engine.Batch
 		prompt.Write(writes, nil, &engine.Batch{}, func(Result) {})
 		late.Write(writes, nil, &b, func(Result) {})

@@ -1,7 +1,9 @@
 package statemachine
 
 import (
+	"encoding/hex"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,9 +20,9 @@ func TestTheFormatOnDiskIsPinned(t *testing.T) {
 		what any
 		want string
 	}{
-		{encode(time.Second, []*wire.Request{&put}, nil), "01d00f78030700000000000000010004016b01760000"},
-		{encode(0, []*wire.Request{&add}, nil), "020078090700000000000000010004016e000002"},
-		{encode(0, []*wire.Request{&add}, Values{"n": {}}), "070078490700000000000000010004016e01310002"},
+		{encode(time.Second, []*wire.Request{&put}, nil), "01d00f78030700000000000000010000016b01760000"},
+		{encode(0, []*wire.Request{&add}, nil), "020078090700000000000000010000016e000002"},
+		{encode(0, []*wire.Request{&add}, Values{"n": {}}), "070078490700000000000000010000016e01310002"},
 		{Split{Generation: 1, FirstID: 10, Elapsed: time.Second, Keys: []string{"m"}}.Encode(), "03010ad00f016d"},
 		{Measured{End: "z", Bytes: 2, Keys: 3}.Encode(), "04017a04060000"},
 		{Checksum{Nonce: 9}.Encode(), "0509"},
@@ -30,5 +32,14 @@ func TestTheFormatOnDiskIsPinned(t *testing.T) {
 		if got := fmt.Sprintf("%x", c.what); got != c.want {
 			t.Errorf("a format has changed, which only a new cluster version allows (see package version):\n got %s\nwant %s", got, c.want)
 		}
+	}
+}
+
+// Earlier versions left writes with an age in their logs.
+func TestAnEntryWithAnAgeIsRead(t *testing.T) {
+	entry, _ := hex.DecodeString("01d00f78030700000000000000010004016b01760000")
+	writes, _ := DecodeWrites(entry)
+	if all := slices.Collect(writes.All()); len(all) != 1 || all[0].Age != 2*time.Millisecond || all[0].Stamp != 0 || string(all[0].Key) != "k" {
+		t.Errorf("it holds %+v", all)
 	}
 }

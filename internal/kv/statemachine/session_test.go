@@ -23,9 +23,11 @@ type counter struct {
 
 func newCounter(t *testing.T) *counter { return &counter{newState(), t, Values{"n": {}}} }
 
-// send applies an entry that holds one attempt, of the given age.
+// send applies an entry that holds one attempt, of the given age unless it has a stamp, as version 0.1.0 proposed it.
 func (c *counter) send(req wire.Request, age time.Duration) (result Result) {
-	entry := AppendWrites(nil, Timing{Retention: testRetention}, []*wire.Request{&req}, func(*wire.Request) time.Duration { return age }, nil)
+	w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
+	w.Options, w.Unanswered, w.Stamp, w.Age = req.Options, req.Unanswered, req.Stamp, age.Truncate(time.Millisecond)+2*time.Millisecond
+	entry := w.append(Timing{Retention: testRetention}.append([]byte{kindConditionalWrites}))
 	writes, _ := DecodeWrites(entry)
 	c.Write(writes, c.values, &engine.Batch{}, func(r Result) { result = r })
 	c.SaveProgress(&engine.Batch{})
@@ -61,7 +63,7 @@ func (c *counter) want(want Result, req wire.Request, age time.Duration) {
 // pass applies an empty batch.
 func (c *counter) pass(t Timing) *engine.Batch {
 	var b engine.Batch
-	writes, _ := DecodeWrites(AppendWrites(nil, t, nil, nil, nil))
+	writes, _ := DecodeWrites(AppendWrites(nil, t, nil, nil))
 	c.Write(writes, nil, &b, nil)
 	c.checkInvariants()
 	return &b
@@ -156,7 +158,8 @@ func TestMovedIsSaidOnlyOfAWriteThatNeverApplied(t *testing.T) {
 		{incr(8, 2), testRetention, Result{Code: wire.Moved}},
 	} {
 		c.want(attempt.want, attempt.req, attempt.age)
-		if got := c.Outside(&attempt.req, attempt.age); !same(got, attempt.want) {
+		req := stamped(attempt.req, max(c.clock-attempt.age, time.Millisecond))
+		if got := c.Outside(&req); !same(got, attempt.want) {
 			t.Errorf("without an entry, write %+v got %+v", attempt.req.ID, got)
 		}
 	}

@@ -16,7 +16,7 @@ func newState() *State { return New(1, ranges.InitialDescriptor(2, 1, 2, 3)) }
 
 // encode is AppendWrites for requests that have only just been sent.
 func encode(elapsed time.Duration, requests []*wire.Request, known Values) []byte {
-	return AppendWrites(nil, Timing{Elapsed: elapsed, Retention: testRetention}, requests, func(*wire.Request) time.Duration { return 0 }, known)
+	return AppendWrites(nil, Timing{Elapsed: elapsed, Retention: testRetention}, requests, known)
 }
 
 func write(s *State, values Values, elapsed time.Duration, req wire.Request) (result Result) {

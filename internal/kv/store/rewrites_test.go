@@ -118,46 +118,6 @@ func TestNoWriteOfALongValueIsRefusedBecauseSessionsTakeTooMuchMemory(t *testing
 	}
 }
 
-func TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory(t *testing.T) {
-	const writes = 100
-	l := newLone(t)
-	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 1 << 10}) // Nothing is paced, so they pass three times that.
-	value := make([]byte, wire.MaxKeptValueBytes)
-	for range writes {
-		w.write(wire.Request{Op: wire.Put, Value: value})
-	}
-	l.run(w.Store, 100*time.Millisecond)
-	clear(w.answers)
-	for _, seen := range []wire.Digest{{}, wire.DigestOf(value)} { // As a chain does.
-		for range writes {
-			w.write(wire.Request{Op: wire.Put, Value: value, Options: wire.Options{Flags: wire.ReturnOld, Room: wire.MaxKeptValueBytes, Seen: seen}})
-		}
-		l.run(w.Store, 100*time.Millisecond)
-	}
-	if kept := w.node.SessionBytes.Load(); w.answers[wire.TooLong] != writes || w.answers[wire.OK] != writes || kept > 3*writes*100 {
-		t.Errorf("the answers are %v, and the sessions take %d bytes", w.answers, kept)
-	}
-}
-
-// A session that had kept even one byte would be let keep any value from then on.
-func TestNoSessionBeginsToKeepValuesWhileSessionsTakeTooMuchMemory(t *testing.T) {
-	const writes = 100
-	l := newLone(t)
-	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 1 << 10}) // Nothing is paced, so they pass three times that.
-	var grown []int64
-	for _, options := range []wire.Options{{}, {Flags: wire.ReturnOld, Room: wire.MaxKeptValueBytes}} {
-		before := w.node.SessionBytes.Load()
-		for range writes {
-			w.write(wire.Request{Op: wire.Put, Value: []byte("v"), Options: options})
-		}
-		l.run(w.Store, 100*time.Millisecond)
-		grown = append(grown, w.node.SessionBytes.Load()-before)
-	}
-	if grown[1] != grown[0] {
-		t.Errorf("plain writes left %d bytes, and those that return one byte left %d", grown[0], grown[1])
-	}
-}
-
 // No client can "take the node past --memory + 25%". The node is scaled down, and so is the flood.
 func TestNewSessionsOfPlainWritesStayWithinMemory(t *testing.T) {
 	const memory = 256 << 10

@@ -108,6 +108,8 @@ func TestAbsurdRequests(t *testing.T) {
 	s.checkNodes(t)
 }
 
+var absurdityBegan = time.Now()
+
 type absurdity struct {
 	*rand.Rand
 	readOnly bool
@@ -172,6 +174,10 @@ func (a *absurdity) nativeFrame() []byte {
 			Op: wire.Op(a.IntN(15)), Range: anyOf(a, *a.ids.Load()...), Key: a.key(), Value: a.value(), Expected: a.value(), End: a.key(),
 			Delta: a.number(), Limit: uint32(a.number()), Forward: a.IntN(2) == 0, Since: now, Deadline: now.Add(time.Second),
 			ID: wire.WriteID{Session: wire.SessionID(1 + session + 4*int(now/2e9)), Seq: a.seqs[session]}, Unanswered: anyOf[uint16](a, 0, 0, 0, 1, 2, 127, 128),
+		}
+		req.Stamp = time.Since(absurdityBegan).Truncate(time.Millisecond) // About the ranges' clocks.
+		if a.IntN(10) == 0 {
+			req.Stamp = time.Duration(a.number())
 		}
 		if a.IntN(3) == 0 {
 			req.Options.Flags = wire.Flags(1<<a.IntN(8) | a.IntN(2)<<a.IntN(8))

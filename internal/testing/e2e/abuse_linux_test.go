@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
@@ -162,7 +163,8 @@ func calls(req wire.Request) []byte {
 }
 
 func nativeHello() []byte {
-	return append(append([]byte("DRV\n"), wire.Version), frame(wire.Hello{Lane: wire.LaneClient}.Append(nil))...)
+	hello := wire.Hello{Lane: wire.LaneClient, Versions: wire.Versions{Binary: version.Binary}}
+	return append(append([]byte("DRV\n"), wire.Version), frame(hello.Append(nil))...)
 }
 
 func frame(body []byte) []byte {

@@ -77,6 +77,17 @@ func TestAClientOfTheFirstVersionIsToldWhatToDo(t *testing.T) {
 	}
 }
 
+func TestAWriteWithoutAStampIsRefused(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1})
+	n := c.Node(0)
+	n.Binary = localtest.BinaryAt(t, earlyBuild)
+	if _, err := n.Run(testContext(t), "put", "k", "v"); err == nil || !strings.Contains(err.Error(), "a Go client of release 0.2.0 or later") {
+		t.Errorf("its write ended with %v", err)
+	}
+	c.contents().mustEqual(t, dataset{})
+}
+
 func logHas(n *localcluster.Node, text string) error {
 	log, err := os.ReadFile(n.LogFile)
 	if !strings.Contains(string(log), text) {

@@ -33,12 +33,13 @@ func TestAbandonedSessionsStayWithinMemory(t *testing.T) {
 			check(t, err)
 
 			const itemCall = 1
+			stamper := c.stamper("k", nil)
 			sent, peak := uint64(0), 0
 			for until := time.Now().Add(8 * time.Second); time.Now().Before(until); time.Sleep(2 * time.Millisecond) {
 				var body []byte
 				for range 8 * wire.MaxChain {
 					req := wire.Request{
-						Op: wire.OrderedGet, Range: target, Key: []byte("k"), Since: clock.Now(), Deadline: clock.Now().Add(time.Minute),
+						Op: wire.OrderedGet, Range: target, Key: []byte("k"), Stamp: stamper.Stamp(clock.Now()), Since: clock.Now(), Deadline: clock.Now().Add(time.Minute),
 						ID: wire.WriteID{Session: wire.SessionID(1 + sent/links), Seq: 1 + sent%links}, Unanswered: uint16(sent % links),
 					}
 					body = req.Append(codec.AppendUint(append(body, itemCall), sent))
@@ -49,6 +50,9 @@ func TestAbandonedSessionsStayWithinMemory(t *testing.T) {
 				peak = max(peak, chainsResidentMiB(c.Node(0)))
 			}
 			t.Logf("sent %d reads, and the node took up to %d MiB", sent, peak)
+			if metric(t, c.Node(0), "drover_session_bytes") < 1<<20 {
+				t.Error("the node has not taken them")
+			}
 			if peak > memoryMiB*5/4 {
 				t.Fail()
 			}

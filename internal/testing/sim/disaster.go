@@ -17,17 +17,9 @@ import (
 // RunDisaster plays a run in which, at a random moment of a storm, more is destroyed than Drover
 // survives unaided. An operator then runs `drover recover` until it succeeds, while clients, moves and
 // splits go on, and survivors crash. Such a run may lose writes, so it has checks of its own: see tally.go.
-func RunDisaster(seed uint64, trace io.Writer) Result { return runDisaster(seed, trace, true) }
-
-// RunDisasterWithoutStamps is RunDisaster, but no write has a stamp, as before an upgrade is finished.
-func RunDisasterWithoutStamps(seed uint64, trace io.Writer) Result {
-	return runDisaster(seed, trace, false)
-}
-
-func runDisaster(seed uint64, trace io.Writer, stamps bool) Result {
+func RunDisaster(seed uint64, trace io.Writer) Result {
 	d := newDice(seed)
 	p := drawProfile(d)
-	p.stamps = stamps
 	p.nodes, p.sickness, p.longest = oneOf(d, 5, 5, 6), false, min(p.longest, 10*time.Second)
 	p.keys, p.driftPPM = max(p.keys, 4), min(p.driftPPM, 10_000)
 	p.adminOps = slices.DeleteFunc(slices.Clone(allAdminOps), func(op adminOp) bool { return op.name == "resize" })

@@ -22,7 +22,7 @@ type network struct {
 	// puts it back.
 	intercept func(from, to ranges.NodeID, m *wire.Message, deliver func()) (taken bool)
 
-	noDetours bool // No node passes on another's calls, as in version 0.1.0.
+	noDetours bool // No node passes on another's calls.
 
 	lastTalk time.Duration // When anything but a heartbeat was last sent,
 	lastSaid wire.Message  // and what it was.
@@ -128,9 +128,6 @@ func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
 		c.hash(uint64(from)<<32|uint64(to), uint64(len(encoded)))
 		if c.tracing() && m.Kind != wire.KindHeartbeat && m.Kind != wire.KindProbe {
 			c.tracef("  %v -> %v %s", from, to, describeMessage(&m))
-		}
-		if m.Kind == wire.KindHeartbeat {
-			p.clocks.Hear(from, m.Heartbeat, p.Now())
 		}
 		p.store.Receive(from, &m)
 		p.turnIn(p.lag())

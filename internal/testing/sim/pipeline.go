@@ -159,7 +159,6 @@ func (pl *pipeline) send(op *piped) {
 		return
 	}
 	req.Forward = pl.forward
-	req.Since = p.Now().Add(-c.age(req, time.Duration(req.Since)))
 	req.Deadline = p.Now().Add(clock.AtLeast(wire.RetryWindow - (c.now - op.start)))
 	pl.arrives = max(pl.arrives+1, c.now+c.around(c.profile.latency))
 	delay := pl.arrives - c.now

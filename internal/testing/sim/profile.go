@@ -24,9 +24,6 @@ type profile struct {
 
 	sessionBudget int64 // Of most nodes. Zero for no limit.
 
-	// With stamps, writes have them. With oldClients too, those of every other client have not.
-	stamps, oldClients bool
-
 	mixedConnections bool // Clients have each kind of connection in turn. Otherwise all have steady ones.
 
 	latency    time.Duration // One way.
@@ -140,7 +137,6 @@ func drawProfile(d dice) profile {
 	if p.expiringKeys > 0 && d.chance(0.7) {
 		p.driftPPM = min(p.driftPPM, crystalPPM)
 	}
-	p.stamps, p.oldClients = true, p.clients%2 == 0
 	p.mixedConnections = true
 	return p
 }

@@ -25,7 +25,6 @@ var (
 	disastrous = flag.Bool("disaster", false, "the seed is one of TestDisasters")
 	withCopies = flag.Bool("copies", false, "the seed is one of TestCopies")
 	badPages   = flag.Bool("bad-pages", false, "the seed is one of TestBadPages")
-	unstamped  = flag.Bool("unstamped", false, "the seed is one of TestUnstamped, or with -disaster of TestRecoveryWithoutStamps")
 )
 
 // rareStates are those that a large run must reach, or it shows little.
@@ -47,9 +46,6 @@ func TestSeeds(t *testing.T) { runSeeds(t, Run, rareStates) }
 // TestDisasters does the same for runs that end in `drover recover`.
 func TestDisasters(t *testing.T) { runSeeds(t, RunDisaster, rareDisasters) }
 
-// TestRecoveryWithoutStamps is TestDisasters, but every write is known by its age.
-func TestRecoveryWithoutStamps(t *testing.T) { runSeeds(t, RunDisasterWithoutStamps, rareDisasters) }
-
 var rareDisasters = []string{
 	"survivor-is-joint", "survivor-missed-a-split", "store-set-aside", "ranges-held-up", "acknowledged-write-lost", "unanswered-write-kept",
 	"recovery-interrupted-at-bar", "recovery-interrupted-at-fence", "recovery-interrupted-at-rebuild", "recovery-interrupted-at-entries",
@@ -60,9 +56,6 @@ func TestCopies(t *testing.T) { runSeeds(t, RunWithCopies, []string{"start-from-
 
 // TestBadPages does the same for runs in which restarts rebuild a page of the log.
 func TestBadPages(t *testing.T) { runSeeds(t, RunWithBadPages, []string{"page-rebuilt"}) }
-
-// TestUnstamped does the same for runs in which every write is known by its age.
-func TestUnstamped(t *testing.T) { runSeeds(t, RunWithoutStamps, rareStates) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Runs leave much garbage and keep nothing.
@@ -102,7 +95,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -bad-pages for one of TestBadPages, -unstamped for one of TestUnstamped, or -disaster -unstamped for one of TestRecoveryWithoutStamps")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, or -bad-pages for one of TestBadPages")
 		return
 	}
 	for _, name := range rareStates {
@@ -139,16 +132,12 @@ func TestReplay(t *testing.T) {
 	}
 	out := bufio.NewWriter(os.Stdout)
 	run := Run
-	if *disastrous && *unstamped {
-		run = RunDisasterWithoutStamps
-	} else if *disastrous {
+	if *disastrous {
 		run = RunDisaster
 	} else if *withCopies {
 		run = RunWithCopies
 	} else if *badPages {
 		run = RunWithBadPages
-	} else if *unstamped {
-		run = RunWithoutStamps
 	}
 	r := run(*replay, out)
 	must(out.Flush())

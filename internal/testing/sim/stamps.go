@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"io"
-	"time"
-
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// stamper returns what the client knows of a range's clock. An old client never learns anything.
+// stamper returns what the client knows of a range's clock.
 func (cl *client) stamper(id ranges.RangeID) *wire.Stamper {
 	if cl.stampers[id] == nil {
 		if cl.stampers == nil {
@@ -21,7 +18,7 @@ func (cl *client) stamper(id ranges.RangeID) *wire.Stamper {
 }
 
 func (cl *client) mustAskClock(id ranges.RangeID) bool {
-	return cl.stamps && cl.stamper(id).Due(clock.Time(cl.c.now))
+	return cl.stamper(id).Due(clock.Time(cl.c.now))
 }
 
 // askClock reads a range's clock at a node, and calls then once: with wire.Unknown if no answer comes in time.
@@ -45,21 +42,4 @@ func (cl *client) askClock(id ranges.RangeID, key []byte, target *node, forward 
 		ask.req.Forward, ask.req.Deadline = forward, p.Now().Add(wire.RetryWindow)
 		ask.deliver(target, &ask.req, c.clientDelay(), 0, end)
 	}
-}
-
-// age returns how old an attempt claims to be. One with a stamp must be safe even if its client's clock has stood still.
-func (c *cluster) age(req *wire.Request, since time.Duration) time.Duration {
-	if req.Stamp != 0 {
-		return 0
-	}
-	return clock.AtMost(c.now - since)
-}
-
-// RunWithoutStamps is Run, but no write has a stamp, as before an upgrade is finished.
-func RunWithoutStamps(seed uint64, trace io.Writer) Result {
-	d := newDice(seed)
-	p := drawProfile(d)
-	p.stamps = false
-	c := newCluster(d, p, trace)
-	return c.result(seed, c.play)
 }

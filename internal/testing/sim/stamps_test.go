@@ -12,9 +12,7 @@ import (
 
 // newStampedScript returns a cluster whose ranges remember a session for 6 s.
 func newStampedScript(t *testing.T) *script {
-	p := plainProfile(3)
-	p.stamps = true
-	s := newScript(t, p)
+	s := newScript(t, plainProfile(3))
 	s.run("session-budget bytes=1\ncrash\nstart\nlead r1 n1\nlead r2 n1\nwait 3s")
 	return s
 }
@@ -24,6 +22,43 @@ func (s *script) expectOutput(lines, want string) {
 	if got := s.run(lines); got != want {
 		s.t.Fatalf("got:\n%swant:\n%s", got, want)
 	}
+}
+
+func (s *script) expectRefusal(at ranges.NodeID, req wire.Request, want wire.Code) {
+	s.t.Helper()
+	p, got := s.node(at).process, "nothing"
+	p.post(0, func() { p.store.Submit(&req, func(resp wire.Response) { got = codeNames[resp.Code] }) })
+	s.runFor(time.Second)
+	if got != codeNames[want] {
+		s.t.Fatalf("the attempt is answered %s, not %s", got, codeNames[want])
+	}
+}
+
+// An attempt waits in n2, which is frozen with its clock. Another applies, and the range forgets that. Moved
+// would have the client apply the write again, at the new range.
+func TestAWriteThatWaitedInAFrozenNodeAppliesOnce(t *testing.T) {
+	for _, meanwhile := range []string{"", "split m\nwait 1s"} {
+		s := newStampedScript(t)
+		s.expectOutput("freeze n2\nisolate n2\nincrement x", "increment x: ok 1\n")
+		held := s.operations[len(s.operations)-1].req
+		held.Deadline = clock.Never
+		s.run("wait 20s\n" + meanwhile + "\ncrash n1 n3\nstart n1 n3\nwait 4s\nheal\nwait 4s")
+		for _, leader := range []string{"n1", "n2"} {
+			s.run("lead r2 " + leader + "\nwait 1s")
+			for _, held.Forward = range []bool{true, leader == "n1"} {
+				s.expectRefusal(2, held, wire.Forgotten)
+			}
+		}
+		s.run("settle")
+	}
+}
+
+// A node of 0.2.0 passes on the write of a client that is older yet.
+func TestAForwardedWriteNeedsAStamp(t *testing.T) {
+	s := newStampedScript(t)
+	s.expectRefusal(2, wire.Request{
+		Op: wire.Put, Range: ranges.FirstRange, Key: []byte("x"), ID: wire.WriteID{Session: 1, Seq: 1}, Forward: true, Deadline: s.node(2).process.Now().Add(time.Second),
+	}, wire.Forgotten)
 }
 
 // The client was frozen, and nothing has shown it that. So its retry claims to be new.
@@ -86,9 +121,7 @@ func TestAStampCannotKeepASessionForEver(t *testing.T) {
 
 // The first entry that would forget the session comes a little too soon. The next must not take a whole retention more.
 func TestASessionWhoseStampIsAheadIsForgottenWhenDue(t *testing.T) {
-	p := plainProfile(3)
-	p.stamps = true
-	s := newScript(t, p)
+	s := newScript(t, plainProfile(3))
 	s.run("put x one")
 	req := s.operations[len(s.operations)-1].req
 	req.ID.Session++
@@ -103,9 +136,7 @@ func TestASessionWhoseStampIsAheadIsForgottenWhenDue(t *testing.T) {
 
 // newLimitedScript returns a cluster that n1 leads, and in which only small has little memory for sessions.
 func newLimitedScript(t *testing.T, small ranges.NodeID, limit int64) *script {
-	p := plainProfile(3)
-	p.stamps = true
-	s := newScript(t, p)
+	s := newScript(t, plainProfile(3))
 	s.node(small).sessionBudget, s.node(small).maxSessionBytes = limit/3, limit
 	s.run("crash\nstart\nlead r1 n1\nlead r2 n1\nwait 3s")
 	return s
@@ -148,27 +179,6 @@ func TestASmallFollowerOfALargeLeaderKeepsFewSessions(t *testing.T) {
 			}
 			f.expectOutput("increment x", "increment x: ok 1\n")
 		})
-	}
-}
-
-// The leader takes the writes as version 0.1.0 does: without stamps, and with no wait for a turn.
-func TestASmallFollowerOfTheFirstVersionKeepsFewSessions(t *testing.T) {
-	if knownbug.Expect(t, "old-node-paces-no-sessions", "the follower keeps") {
-		return
-	}
-	const limit, memory = 12 << 10, 128 << 10
-	s := newLimitedScript(t, 3, limit)
-	p := s.node(1).process
-	for session := range wire.SessionID(4000) {
-		req := wire.Request{
-			Op: wire.Delete, Range: ranges.FirstRange, Key: []byte("flood"), ID: wire.WriteID{Session: 1<<40 + session, Seq: 1},
-			Since: p.Now(), Deadline: clock.Never,
-		}
-		p.post(0, func() { p.store.Submit(&req, func(wire.Response) {}) })
-		s.runFor(ms)
-		if kept := s.node(3).process.store.Stats().SessionBytes; kept > memory*5/4 {
-			t.Fatalf("the follower keeps %d bytes of sessions, on a node of %d", kept, memory)
-		}
 	}
 }
 
