@@ -91,12 +91,6 @@ func (o Options) LacksRoomFor(value []byte) bool {
 	return o.Room != 0 && len(value) > int(o.Room) || o.Room == NoRoom && len(value) > 0
 }
 
-// NeedsExpiry reports whether q has an op or an option that came with expiry.
-// A Scan with options is made by a node, and does not reach the log. See ReturnTTL and KeysOnly.
-func (q *Request) NeedsExpiry() bool {
-	return q.Op > OrderedGet || q.Options != Options{} && q.Op != Scan
-}
-
 // check reports why o makes no sense with op, if it makes none.
 func (o Options) check(op Op) error {
 	var allowed Flags

@@ -17,7 +17,6 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A third is the first of a range's three voters. The test speaks for the other two.
@@ -290,19 +289,6 @@ func TestACopyVotesDuringAnUpgradeOnceAllVotersAreUp(t *testing.T) {
 	if v.asked[3] {
 		v.store.Receive(3, &wire.Message{Kind: wire.KindLogEnd, Range: ranges.FirstRange, From: 3, To: 1})
 	}
-	if !v.grants(2, 4) {
-		t.Error("it waits for the operator")
-	}
-}
-
-// The same, but replica 3 runs 0.1.0, and so is not asked.
-func TestACopyVotesBesideASilentVoterOfTheFirstVersion(t *testing.T) {
-	if knownbug.Expect(t, "copy-waits-for-an-old-voter", "waits for the operator") {
-		return
-	}
-	v := newThird(t, Config{Doubted: true})
-	v.store.Configure(Settings{ClusterVersion: version.V0_1})
-	v.run(v.store, time.Second)
 	if !v.grants(2, 4) {
 		t.Error("it waits for the operator")
 	}

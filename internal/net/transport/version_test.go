@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"testing"
-	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
@@ -40,28 +39,6 @@ func TestBothEndsOfAHandshakeJudgeTheOthersVersions(t *testing.T) {
 		wantRefusal(t, err, "too old")
 		if len(heard) == 0 || <-heard != current {
 			t.Errorf("%v did not hear of the cluster's version", oldID)
-		}
-	}
-}
-
-// Version 0.1.0 would drop the connection, with all that follows on it.
-func TestAPeerIsSentNoMessageThatItCannotRead(t *testing.T) {
-	for binary, want := range map[version.Version]wire.Kind{version.V0_1: wire.KindForward, version.V0_2: wire.KindAskLog} {
-		one, two := startPair(t, nil, func(cfg *PeerConfig) {
-			cfg.suspectAfter = time.Hour
-			cfg.Versions = func() wire.Versions { return wire.Versions{Binary: binary, Cluster: version.V0_1} }
-		})
-		one.sendUntilHeard(two, 1)
-		for from, to := range map[*testNode]*testNode{one: two, two: one} { // One has dialed, and the other accepted.
-			from.send(&wire.Message{Kind: wire.KindAskLog, Range: 2, From: 1, To: 2})
-			from.send(numbered(2, nil))
-			m := <-to.raft
-			for m.Kind == wire.KindForward && m.Forward.Token == 1 {
-				m = <-to.raft
-			}
-			if m.Kind != want {
-				t.Errorf("a peer of version %v gets a message of kind %d", binary, m.Kind)
-			}
 		}
 	}
 }

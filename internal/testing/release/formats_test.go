@@ -20,6 +20,8 @@ var recoders = map[string]func(*codec.Reader) []byte{
 	"offer":    func(r *codec.Reader) []byte { return wire.ReadOffer(r).Append(nil) },
 	"locate":   func(r *codec.Reader) []byte { return wire.ReadLocate(r).Append(nil) },
 	"located":  func(r *codec.Reader) []byte { return wire.ReadLocated(r).Append(nil) },
+	"hello":    func(r *codec.Reader) []byte { return wire.ReadHello(r).Append(nil) },
+	"welcome":  func(r *codec.Reader) []byte { return wire.ReadWelcome(r).Append(nil) },
 	"report":   recode[report.Report],
 	"reply":    recode[report.Reply],
 	"ranges":   recode[report.Ranges],
@@ -35,10 +37,10 @@ func recode[T any, P interface {
 	return message.Append(nil)
 }
 
-// The file holds messages as 0.1.0 encoded them, and must never change. A message that uses nothing
+// The file holds messages as 0.2.0 encoded them, and must never change. A message that uses nothing
 // new must keep its bytes, or this build could not run beside that one.
-func TestMessagesOfTheFirstVersionKeepTheirBytes(t *testing.T) {
-	text, err := os.ReadFile("testdata/messages-0.1.0.txt")
+func TestMessagesOfThePreviousReleaseKeepTheirBytes(t *testing.T) {
+	text, err := os.ReadFile("testdata/messages-0.2.0.txt")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +51,11 @@ func TestMessagesOfTheFirstVersionKeepTheirBytes(t *testing.T) {
 			t.Fatal(err)
 		}
 		r := codec.NewReader(want)
-		if got := recoders[kind](r); r.Close() != nil || !bytes.Equal(got, want) {
+		got := recoders[kind](r)
+		if kind == "hello" || kind == "welcome" {
+			got = got[:min(len(got), len(want))] // Every version skips what a later one has added to those.
+		}
+		if r.Close() != nil || !bytes.Equal(got, want) {
 			t.Errorf("the %s %x became %x (%v): see \"Changing a format\" in CONTRIBUTING.md", kind, want, got, r.Err())
 		}
 	}

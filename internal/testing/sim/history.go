@@ -23,7 +23,7 @@ func (c *cluster) checkHistory() {
 	var ops []lincheck.Op
 	writes, expiring := map[wire.WriteID]*operation{}, map[string][]expiringWrite{}
 	for _, op := range c.operations {
-		if op.req.NeedsExpiry() {
+		if needsExpiry(&op.req) {
 			expiring[string(op.req.Key)] = nil
 		}
 		if op.req.Op.Writes() {
@@ -208,4 +208,9 @@ func replayWrites(effects []effect, state *statemachine.State, writes statemachi
 		all, batch.Ops = all[1:], nil
 	})
 	return effects
+}
+
+// needsExpiry reports whether q has an op or an option that the check of plain keys does not know.
+func needsExpiry(q *wire.Request) bool {
+	return q.Op > wire.OrderedGet || q.Options != wire.Options{} && q.Op != wire.Scan
 }
