@@ -70,6 +70,9 @@ is interrupted, the same command resumes it. Keep clients away until it has fini
 			return archive.Summary{}, "", err
 		}
 		outcome := fmt.Sprintf("Restored %s from the backup of %s", contents(r.Manifest), r.Began.Format(time.RFC3339))
+		if r.Expired > 0 {
+			outcome += fmt.Sprintf(", less %s that had expired,", humanize.Comma(r.Expired))
+		}
 		if r.Skipped > 0 {
 			outcome = fmt.Sprintf("Resumed after %d of %d parts. %s", r.Skipped, len(r.Parts), outcome)
 		}

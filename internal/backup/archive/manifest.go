@@ -51,7 +51,7 @@ func (c *Counts) Add(more Counts) {
 }
 
 // A Summary describes a backup to people. Its times are from the wall clock of the machine that
-// ran the command, and nothing depends on them.
+// ran the command.
 type Summary struct {
 	ID      ID        `json:"id"`
 	Cluster string    `json:"cluster"`
@@ -76,6 +76,14 @@ type Manifest struct {
 	Summary
 	Index
 	pages []File // Of the index. Set by Save and Load.
+}
+
+// DateOf returns the date from which the times to live in p count. A part that has none was read before its backup ended.
+func (m *Manifest) DateOf(p Part) time.Time {
+	if p.Date.IsZero() {
+		return m.Ended
+	}
+	return p.Date
 }
 
 func (m *Manifest) validate() error {

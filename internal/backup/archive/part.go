@@ -38,7 +38,7 @@ const (
 // A Record is one key of a backup.
 type Record struct {
 	Key, Value []byte
-	TTL        time.Duration // What was left when the key was read. Zero if it does not expire.
+	TTL        time.Duration // From its part's date to its deadline. Zero if it does not expire.
 }
 
 func (c *Counts) count(r Record) {
@@ -54,6 +54,9 @@ type Part struct {
 	File
 	Counts
 	Spans []Span `json:"spans"` // In order.
+
+	// Date is when the part was begun, or a little later. Version 0.2.0 neither writes nor reads it. See Manifest.DateOf.
+	Date time.Time `json:"date,omitzero"`
 }
 
 // A PartWriter encodes one part. It checksums as it goes, so that no call takes long.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/bucket"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -38,6 +39,7 @@ type WriteRequest struct {
 type Written struct {
 	Part *archive.Part // Nil if the node could read nothing.
 	Rest []Rest
+	Took time.Duration `json:",omitempty"` // At least this has passed since the moment from which the part's times to live count.
 }
 
 // A Rest is the end of a requested span, or all of it, that is not in the part.
@@ -69,8 +71,9 @@ func (w *Worker) writePart(ctx context.Context, req WriteRequest) (written Writt
 		defer pageBuffers.Put(page)
 		e := &exporter{
 			Config: w.cfg, out: archive.NewPartWriter(req.Backup, content), page: page[:0],
-			pacer: pacer{ctx: ctx, wait: w.cfg.Node.PaceOut}, began: time.Now(),
+			pacer: pacer{ctx: ctx, wait: w.cfg.Node.PaceOut}, began: clock.Now(),
 		}
+		defer func() { written.Took = clock.Passed(clock.Now().Sub(e.began)) }()
 		for i, span := range req.Spans {
 			if rest, err := e.export(ctx, span); err != nil {
 				return err
@@ -125,13 +128,13 @@ type exporter struct {
 	out   *archive.PartWriter
 	page  []byte
 	pacer pacer
-	began time.Time
+	began clock.Time
 }
 
 // export adds as much of span to the part as it can, and returns what is left, if anything.
 func (e *exporter) export(ctx context.Context, span archive.Span) (rest *Rest, err error) {
 	for next := span.Start; rest == nil; {
-		if e.out.Full() || time.Since(e.began) > partTime {
+		if e.out.Full() || clock.Now().Sub(e.began) > partTime {
 			rest = &Rest{Start: next, Leader: e.Self}
 			break
 		}
@@ -186,8 +189,13 @@ func (e *exporter) refused(start api.Key, refusal wire.Response) *Rest {
 // which paces a cluster of many small ranges.
 func (e *exporter) add(page wire.Response) error {
 	bytes, millisLeft := 0, codec.NewReader(page.Value)
+	sinceBegun := clock.Now().Sub(e.began)
 	for _, pair := range page.Pairs {
-		e.out.Add(archive.Record{Key: pair.Key, Value: pair.Value, TTL: time.Duration(millisLeft.Int()) * time.Millisecond})
+		record := archive.Record{Key: pair.Key, Value: pair.Value}
+		if left := millisLeft.Int(); left != 0 {
+			record.TTL = sinceBegun + time.Duration(left)*time.Millisecond
+		}
+		e.out.Add(record)
 		bytes += len(pair.Key) + len(pair.Value) + pairCost
 	}
 	if millisLeft.Close() != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,10 @@ type loader struct {
 	run    uint64
 	permit clock.Time // Until when writes may enter a log. See PermitTime.
 
+	age     time.Duration // The part's, when the loader was asked.
+	asked   clock.Time
+	expired int64 // Keys left out.
+
 	batch []*put
 	bytes int
 }
@@ -45,6 +50,7 @@ type loader struct {
 // A put is one write of a batch. It implements router.Receiver.
 type put struct {
 	req  wire.Request
+	ttl  time.Duration // As in archive.Record.
 	err  error
 	done *sync.WaitGroup
 }
@@ -55,8 +61,8 @@ func (p *put) Receive(resp wire.Response, err error) {
 }
 
 func (l *loader) add(ctx context.Context, r archive.Record) error {
-	req := wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Options: wire.Options{TTL: min(r.TTL, wire.MaxTTL)}}
-	l.batch = append(l.batch, &put{req: req})
+	req := wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value)}
+	l.batch = append(l.batch, &put{req: req, ttl: r.TTL})
 	l.bytes += len(r.Key) + len(r.Value)
 	if len(l.batch) < batchKeys && l.bytes < batchBytes {
 		return nil
@@ -101,8 +107,21 @@ func (l *loader) renewPermit(ctx context.Context) error {
 	return nil
 }
 
+// ageBatch gives each write the time that its key has left now, and drops those that have none.
+func (l *loader) ageBatch() {
+	used, before := l.age+clock.Passed(clock.Now().Sub(l.asked)), len(l.batch)
+	l.batch = slices.DeleteFunc(l.batch, func(p *put) bool { return p.ttl != 0 && p.ttl <= used })
+	l.expired += int64(before - len(l.batch))
+	for _, p := range l.batch {
+		if p.ttl != 0 {
+			p.req.Options.TTL = min(p.ttl-used, wire.MaxTTL)
+		}
+	}
+}
+
 // send tries each write of the batch until the permit runs out, and leaves in it those that failed.
 func (l *loader) send() (err error) {
+	l.ageBatch()
 	var done sync.WaitGroup
 	done.Add(len(l.batch))
 	for _, p := range l.batch {

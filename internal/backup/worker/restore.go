@@ -181,26 +181,34 @@ func (w *Worker) swapRestore(ctx context.Context, change RestoreChange) (rpc.Non
 type PartRequest struct {
 	URL  string
 	Part archive.Part
-	Run  uint64 // For LoadPart: that of the Restore.
+	Run  uint64        // For LoadPart: that of the Restore.
+	Age  time.Duration `json:",omitempty"` // For LoadPart: at least this has passed since the part's date.
+}
+
+// A PartResult answers a PartRequest.
+type PartResult struct {
+	Expired int64 `json:",omitempty"` // Keys that LoadPart has left out, since their deadlines had passed.
 }
 
 // checkPart reads a whole part, and fails if anything is wrong with it.
-func (w *Worker) checkPart(ctx context.Context, req PartRequest) (rpc.None, error) {
-	return rpc.None{}, w.withPart(ctx, req, func(content []byte) error {
+func (w *Worker) checkPart(ctx context.Context, req PartRequest) (PartResult, error) {
+	return PartResult{}, w.withPart(ctx, req, func(content []byte) error {
 		return req.Part.Read(content, func(archive.Record) error { return nil })
 	})
 }
 
-// loadPart puts all the keys of a part into the cluster.
-func (w *Worker) loadPart(ctx context.Context, req PartRequest) (rpc.None, error) {
-	return rpc.None{}, w.withPart(ctx, req, func(content []byte) error {
-		l := &loader{db: w.cfg.Node.NewRouter(), run: req.Run}
+// loadPart puts the keys of a part into the cluster, but for those that have expired.
+func (w *Worker) loadPart(ctx context.Context, req PartRequest) (PartResult, error) {
+	l := &loader{run: req.Run, age: req.Age, asked: clock.Now()}
+	err := w.withPart(ctx, req, func(content []byte) error {
+		l.db = w.cfg.Node.NewRouter()
 		defer l.db.Close()
 		if err := req.Part.Read(content, func(r archive.Record) error { return l.add(ctx, r) }); err != nil {
 			return err
 		}
 		return l.flush(ctx)
 	})
+	return PartResult{Expired: l.expired}, err
 }
 
 func (w *Worker) withPart(ctx context.Context, req PartRequest, use func(content []byte) error) error {

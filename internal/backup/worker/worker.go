@@ -15,6 +15,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/bucket"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -28,14 +29,15 @@ const Prefix = rpc.Prefix + "v1/backup/"
 // The calls. Each is documented at the method of Worker that has its name.
 const (
 	Ping         rpc.Method[rpc.None, rpc.None]      = "backup/ping"
+	Today        rpc.Method[rpc.None, clock.Date]    = "backup/today"
 	ListFiles    rpc.Method[string, archive.Sizes]   = "backup/list-files"
 	ReadFile     rpc.Method[FileRequest, []byte]     = "backup/read-file"
 	WriteFile    rpc.Method[FileRequest, rpc.None]   = "backup/write-file"
 	RemoveFile   rpc.Method[FileRequest, rpc.None]   = "backup/remove-file"
 	CheckPlace   rpc.Method[Place, rpc.None]         = "backup/check-place"
 	WritePart    rpc.Method[WriteRequest, Written]   = "backup/write-part"
-	CheckPart    rpc.Method[PartRequest, rpc.None]   = "backup/check-part"
-	LoadPart     rpc.Method[PartRequest, rpc.None]   = "backup/load-part"
+	CheckPart    rpc.Method[PartRequest, PartResult] = "backup/check-part"
+	LoadPart     rpc.Method[PartRequest, PartResult] = "backup/load-part"
 	CheckVacancy rpc.Method[rpc.None, Vacancy]       = "backup/check-vacancy"
 	SwapRestore  rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
 )
@@ -63,6 +65,7 @@ type Config struct {
 	Cluster wire.ClusterID
 	Self    ranges.NodeID
 	Node    Node
+	Today   func() clock.Date // Reads the wall clock.
 	// Allowed are the places within which backups may be. If there are none, any place is allowed.
 	Allowed []bucket.Location
 }
@@ -82,6 +85,7 @@ func New(cfg Config) *Worker {
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.rpc.Identify(cfg.Cluster, cfg.Self)
 	handle(w, Ping, w.ping)
+	handle(w, Today, w.today)
 	handle(w, ListFiles, w.listFiles)
 	handle(w, ReadFile, w.readFile)
 	handle(w, WriteFile, w.writeFile)
@@ -132,6 +136,9 @@ func codeOf(ctx context.Context, err error) api.Code {
 func (w *Worker) ping(ctx context.Context, _ rpc.None) (rpc.None, error) {
 	return rpc.None{}, ctx.Err()
 }
+
+// today reads the node's wall clock.
+func (w *Worker) today(context.Context, rpc.None) (clock.Date, error) { return w.cfg.Today(), nil }
 
 // open returns the bucket at url, if this node may use it.
 func (w *Worker) open(url string) (bucket.Bucket, error) {

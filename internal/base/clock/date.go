@@ -25,3 +25,10 @@ func (d Date) Add(length time.Duration) Date { return d + Date(length.Millisecon
 func (d Date) Sub(e Date) time.Duration {
 	return time.UnixMilli(int64(d)).Sub(time.UnixMilli(int64(e)))
 }
+
+// Time is the inverse of DateOf.
+func (d Date) Time() time.Time { return time.UnixMilli(int64(d)).UTC() }
+
+// Passed returns the least real time that passes while Now advances by d, as far as keys' times to live go.
+// It allows for a clock that gains 0.05%, which is five times the tolerance of a cheap crystal.
+func Passed(d time.Duration) time.Duration { return d - d/2000 }

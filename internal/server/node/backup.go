@@ -39,7 +39,7 @@ func (inc *incarnation) serveBackups(w http.ResponseWriter, r *http.Request) {
 // startBackups lets the node take part in backups and restores.
 func (h *storeHost) startBackups() {
 	allowed, _ := h.cfg.backupPlaces() // The configuration has been validated.
-	h.backups = worker.New(worker.Config{Cluster: h.id.Cluster, Self: h.id.Node, Node: backupNode{h}, Allowed: allowed})
+	h.backups = worker.New(worker.Config{Cluster: h.id.Cluster, Self: h.id.Node, Node: backupNode{h}, Today: h.cfg.Platform.today, Allowed: allowed})
 	h.onClose(h.backups.Close)
 }
 

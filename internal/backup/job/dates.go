@@ -1,0 +1,86 @@
+package job
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+// Keys age in a backup by the dates of two clusters. Each date is what a majority of the wall clocks in sight vouch for: the
+// nodes' and this machine's. Every doubt is settled so that the keys live longer, so a minority of wrong clocks expires none.
+
+const (
+	dateTimeout = 2 * time.Second
+
+	// datePrecision covers the rounding of dates, and of the times that keys have left.
+	datePrecision = 3 * time.Millisecond
+)
+
+// A dateReading is one wall clock's date at some moment between two readings of this machine's boot clock.
+type dateReading struct {
+	date            clock.Date
+	asked, answered clock.Time
+}
+
+// A calendar holds one reading of each wall clock, and at least one.
+type calendar []dateReading
+
+// readCalendar asks all nodes. It does without those that are down, or too old to know the question.
+func (j *job) readCalendar(ctx context.Context) calendar {
+	c := calendar{{asked: clock.Now(), date: clock.Today(), answered: clock.Now()}}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for id, addr := range *j.nodes.Load() {
+		calls.Go(func() {
+			asked := clock.Now()
+			if date, err := rpc.Call(ctx, j.rpc, rpc.Peer{Node: id, Addr: addr}, worker.Today, rpc.None{}, dateTimeout); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				c = append(c, dateReading{date, asked, clock.Now()})
+			}
+		})
+	}
+	calls.Wait()
+	return c
+}
+
+// latest returns a date that a majority says had not passed at t, which is before the readings.
+// If this machine's boot clock has stood still in between, that too makes it later.
+func (c calendar) latest(t clock.Time) clock.Date {
+	return c.sorted(func(r dateReading) clock.Date { return r.date.Add(datePrecision - clock.Passed(r.asked.Sub(t))) })[len(c)/2]
+}
+
+// earliest returns a date that a majority says has passed at t, which is after the readings.
+func (c calendar) earliest(t clock.Time) clock.Date {
+	return c.sorted(func(r dateReading) clock.Date { return r.date.Add(clock.Passed(t.Sub(r.answered))) })[(len(c)-1)/2]
+}
+
+func (c calendar) sorted(dateBy func(dateReading) clock.Date) []clock.Date {
+	dates := make([]clock.Date, len(c))
+	for i, r := range c {
+		dates[i] = dateBy(r)
+	}
+	slices.Sort(dates)
+	return dates
+}
+
+// dateParts gives each part of m its date. begun says by when each was begun.
+func (c calendar) dateParts(m *archive.Manifest, begun map[string]clock.Time) {
+	for i := range m.Parts {
+		m.Parts[i].Date = c.latest(begun[m.Parts[i].Name]).Time()
+	}
+}
+
+// age returns how much of their times to live the keys of a part have used by now.
+func (c calendar) age(m *archive.Manifest, part archive.Part, now clock.Time) time.Duration {
+	if from := clock.DateOf(m.DateOf(part)); from.IsSet() {
+		return max(c.earliest(now).Sub(from), 0)
+	}
+	return 0
+}

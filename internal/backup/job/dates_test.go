@@ -1,0 +1,58 @@
+package job
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+const (
+	today = clock.Date(1_800_000_000_000)
+	noon  = clock.Time(time.Hour)
+	day   = 24 * time.Hour
+)
+
+// calendarOf has clocks with the given errors, read at noon.
+func calendarOf(date clock.Date, errors ...time.Duration) (c calendar) {
+	for _, e := range errors {
+		c = append(c, dateReading{date: date.Add(e), asked: noon, answered: noon})
+	}
+	return c
+}
+
+// A part was begun ten seconds before its backup's end, and is loaded ten seconds into a restore, an hour later.
+func TestAMinorityOfWrongClocksAgesNoKeyTooMuch(t *testing.T) {
+	const trueAge = time.Hour + 20*time.Second
+	for name, c := range map[string]struct {
+		backup, restore []time.Duration
+		want            time.Duration
+	}{
+		"all are right":                  {[]time.Duration{0, 0, 0, 0}, []time.Duration{0, 0}, trueAge},
+		"one is behind, then one ahead":  {[]time.Duration{-day, 0, 0, 0}, []time.Duration{0, day, 0, 0}, trueAge},
+		"one is ahead, then one behind":  {[]time.Duration{0, 0, day, 0}, []time.Duration{0, 0, -day}, trueAge},
+		"half are behind, or ahead":      {[]time.Duration{-day, 0}, []time.Duration{day, day, 0, 0}, trueAge},
+		"half are behind at the restore": {[]time.Duration{0}, []time.Duration{-day, 0}, 0},
+		"none was set at the backup":     {[]time.Duration{-50 * 365 * day}, []time.Duration{0}, 0},
+	} {
+		m := &archive.Manifest{Index: archive.Index{Parts: []archive.Part{{File: archive.File{Name: "p"}}}}}
+		m.Ended = today.Add(-day).Time() // By one machine's clock.
+		calendarOf(today, c.backup...).dateParts(m, map[string]clock.Time{"p": noon.Add(-10 * time.Second)})
+		got := calendarOf(today.Add(time.Hour), c.restore...).age(m, m.Parts[0], noon.Add(10*time.Second))
+		if got > c.want || got < c.want-20*time.Millisecond {
+			t.Errorf("%s: the part's age is %v, and should be just under %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAPartWithoutADateAgesFromTheEndOfItsBackup(t *testing.T) {
+	m, c := &archive.Manifest{}, calendarOf(today, 0)
+	if got := c.age(m, archive.Part{}, noon); got != 0 {
+		t.Errorf("with no date at all, its age is %v", got)
+	}
+	m.Began, m.Ended = today.Add(-2*day).Time(), today.Add(-day).Time()
+	if got := c.age(m, archive.Part{}, noon); got != day {
+		t.Errorf("its age is %v", got)
+	}
+}
