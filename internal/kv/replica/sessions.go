@@ -120,7 +120,7 @@ func (r *Replica) takeFarStamp(req *wire.Request) bool {
 }
 
 // localMillisecond is how far this node's clock must advance for the range's to gain
-// a millisecond. It allows for this node's clock being 0.05% fast, which is five times the tolerance of a cheap crystal.
+// a millisecond. It allows for this node's clock being as fast as clock.Passed does.
 func localMillisecond() time.Duration {
 	switch {
 	case mutant.On("expiry-clock-has-no-margin"):
@@ -128,7 +128,7 @@ func localMillisecond() time.Duration {
 	case mutant.On("expiry-clock-has-wide-margin"):
 		return time.Millisecond + time.Millisecond/100
 	}
-	return time.Millisecond + time.Millisecond/2000
+	return 2*time.Millisecond - clock.Passed(time.Millisecond)
 }
 
 // takeElapsed returns how far an entry that is proposed at now advances the range's clock.

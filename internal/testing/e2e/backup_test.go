@@ -428,7 +428,7 @@ func TestRestoreKeepsRemainingTimesToLive(t *testing.T) {
 	c := source.another(localcluster.Options{Nodes: 1})
 	c.run("restore", "--from", url)
 	db = c.dial(c.Node(0))
-	// A restore ends worker.PermitTime after its last write. A range's clock runs 1% slow.
+	// A restore ends worker.PermitTime after its last write.
 	ttl, _, err := db.TTL(ctx, []byte("hour"))
 	if least, most := time.Hour-time.Since(sent), time.Hour-(aged+worker.PermitTime)*9/10; err != nil || ttl < least || ttl > most {
 		t.Errorf("the key has %v left, and should have %v to %v: %v", ttl, least, most, err)

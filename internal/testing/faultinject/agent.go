@@ -28,7 +28,7 @@ import (
 func Platform(dir, proxyAddr string, readDelay time.Duration, ownMachine bool) (node.Platform, error) {
 	var p node.Platform
 	if ownMachine || proxyAddr != "" {
-		p.Clock = &clock.Substitute{Machine: machineOf(dir)}
+		p.Clock = &clock.Substitute{Machine: machineOf(dir, 0)}
 	}
 	if readDelay > 0 {
 		p.DataFS = dataFS{vfs.Default, soundAgent(), readDelay}
@@ -41,6 +41,8 @@ func Platform(dir, proxyAddr string, readDelay time.Duration, ownMachine bool) (
 		return p, fmt.Errorf("--%s: %w", ProxyFlag, err)
 	}
 	p.DataFS, p.Clock.Read = dataFS{vfs.Default, a, readDelay}, a.clock.read
+	p.Clock.Machine = machineOf(dir, a.faults.Load().Reboots)
+	p.WallClockError = func() time.Duration { return a.faults.Load().DateError }
 	p.WrapLogFile = func(f raftlog.OSFile) raftlog.OSFile { return logFile{f, a, raftlog.IsMark(f)} }
 	p.DiskSize, p.Drops, p.MaxPinnedBytes = a.diskSize, a.drops, a.faults.Load().PinLimit
 	if !a.faults.Load().Direct {

@@ -13,8 +13,8 @@ import (
 const OwnMachineFlag = "own-machine"
 
 // machineOf names the machine of the node whose directory is dir. A restart of the node's process does not change it.
-func machineOf(dir string) clock.Machine {
-	return clock.MachineNamed(fmt.Sprint(clock.ThisMachine(), dir))
+func machineOf(dir string, reboots int) clock.Machine {
+	return clock.MachineNamed(fmt.Sprint(clock.ThisMachine(), dir, reboots))
 }
 
 // A slowClock loses a share of the time that passes. It never makes up for that while its process runs.

@@ -39,6 +39,8 @@ type faults struct {
 	Room        Room
 	LoseAppends bool
 	ClockLoses  float64
+	DateError   time.Duration
+	Reboots     int
 	PinLimit    int64
 	Direct      bool // The Proxy relays no connections, and wants no Reports.
 }

@@ -79,6 +79,12 @@ func (p *Proxy) LoseAppends(lose bool) { p.change(func(f *faults) { f.LoseAppend
 // SlowClock has the clock of the running node lose a share of the time that passes: 0 if it is sound, and 1 if it stands still.
 func (p *Proxy) SlowClock(share float64) { p.change(func(f *faults) { f.ClockLoses = share }) }
 
+// SetDateError puts the node's wall clock ahead by d, as far as the ageing of keys and of backups goes.
+func (p *Proxy) SetDateError(d time.Duration) { p.change(func(f *faults) { f.DateError = d }) }
+
+// Reboot has the node find itself on a new boot of its machine, from its next start on. Its files and its token stay as they are.
+func (p *Proxy) Reboot() { p.change(func(f *faults) { f.Reboots++ }) }
+
 func (p *Proxy) change(edit func(*faults)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -26,11 +26,11 @@ func TestAge(t *testing.T) {
 		want      time.Duration
 		measured  bool
 	}{
-		"the same boot, with a date that has jumped": {then, Moment{1, now.Add(time.Hour), today.Add(day)}, time.Hour - precision, true},
-		"a reboot":                        {then, Moment{2, now.Add(day), today.Add(time.Hour)}, time.Hour - precision, false},
+		"the same boot, with a date that has jumped": {then, Moment{1, now.Add(time.Hour), today.Add(day)}, time.Hour - clock.Precision, true},
+		"a reboot":                        {then, Moment{2, now.Add(day), today.Add(time.Hour)}, time.Hour - clock.Precision, false},
 		"a reboot that set the date back": {then, Moment{2, 1, today.Add(-day)}, 0, false},
 		"a date that had not been set":    {Moment{1, now, 5000}, Moment{2, 1, today}, 0, false},
-		"an absurd date":                  {then, Moment{2, 1, 1 << 62}, longest - precision, false},
+		"an absurd date":                  {then, Moment{2, 1, 1 << 62}, longest - clock.Precision, false},
 	} {
 		r := Receipt{Position: lastWrite, Clock: time.Minute, At: c.then}
 		if again := Decode(r.Encode()); again != r {

@@ -16,13 +16,8 @@ import (
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
-const (
-	// precision is by how much two readings of one clock may overstate the time between them.
-	precision = time.Millisecond
-
-	// longest bounds an age, so that no run of absurd dates overflows a range's clock.
-	longest = 10 * 365 * 24 * time.Hour
-)
+// longest bounds an age, so that no run of absurd dates overflows a range's clock.
+const longest = 10 * 365 * 24 * time.Hour
 
 // A Moment is one reading of a node's two clocks.
 type Moment struct {
@@ -72,7 +67,7 @@ func (r Receipt) Age(now Moment) wire.Age {
 	case r.At.Wall.IsSet() && !mutant.On("expiry-ignores-wall-clocks"):
 		age.Length = now.Wall.Sub(r.At.Wall)
 	}
-	age.Length = min(max(age.Length, precision), longest) - precision
+	age.Length = min(max(age.Length, clock.Precision), longest) - clock.Precision
 	return age
 }
 
