@@ -1,6 +1,6 @@
 # A repeated `init` can found a second cluster
 
-Status: open.
+Ended in 0.3.0: [`init` needs its whole list](../decisions/serving-only-when-whole.md). What follows is the record from before, whose proof assumed that one node must be able to begin alone with a list of three.
 
 **How it showed.** A tester of the operator's tools ran `init` on the first of three nodes before the others were up, and wrote a key. That node went down, the others started, and `init` was run again.
 It printed a warning and exited with 0. The new cluster said that the key did not exist, and the first node then refused to start.

@@ -7,4 +7,4 @@
 **Fix.** A directory that has a `roster.json` belongs to that cluster. Its node refuses `init`, tells its peers, so that they refuse it too, and joins no other cluster. Its messages point to the other nodes, and then to `recover`.
 `init` names the addresses on the join list that do not answer, since a cluster may be there. A node that finds another cluster on its join list no longer advises an empty directory.
 
-**Test.** `TestInitIsRefusedOnANodeThatHasAClustersFiles` and `TestInitNamesTheListedNodesThatDoNotAnswer`.
+**Test.** `TestInitIsRefusedOnANodeThatHasAClustersFiles` and `TestInitNeedsEveryListedNode`.

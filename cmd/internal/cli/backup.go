@@ -51,7 +51,7 @@ func restoreCommand() *cobra.Command {
 		Long: `Load a backup into an empty cluster, of any size.
 
 An incomplete or damaged backup is refused before anything is written. If the restore
-is interrupted, the same command resumes it. Keep clients away until it has finished.
+is interrupted, the same command resumes it. Clients are refused until it has finished.
 
 ` + backupPlaces,
 		Example: "  drover restore --from s3://my-bucket/drover/2027-01-05\n  drover restore --from file:///mnt/backups/2027-01-05 --check",
@@ -79,7 +79,7 @@ is interrupted, the same command resumes it. Keep clients away until it has fini
 		return r.Summary, outcome, nil
 	})
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read and check the backup; any cluster can do that")
-	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "load nothing, and have the status forget a restore that a recovery has left in doubt")
+	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "give up an unfinished restore, and let clients use the keys that it has loaded")
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "from")
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "check")
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "json")
@@ -106,7 +106,7 @@ func dismissRestore(ctx context.Context, t *Target) error {
 	if err := job.Dismiss(ctx, job.Config{Status: status, Dial: t.Dial, Report: func(job.Progress) {}}); err != nil {
 		return err
 	}
-	fmt.Println("No restore is in doubt now. The keys are as they were.")
+	fmt.Println("No restore is unfinished, and clients are served. Keys that were loaded have stayed.")
 	return nil
 }
 

@@ -90,7 +90,7 @@ func printStatus(w io.Writer, s api.Status) {
 	if s.RestoreInDoubt {
 		fmt.Fprintf(w, "Restore  perhaps unfinished, of backup %s, which a recovery could not tell: if `drover restore` had succeeded, run `drover restore --dismiss`, and otherwise restore into a new cluster\n", s.Restoring)
 	} else if s.Restoring != "" {
-		fmt.Fprintf(w, "Restore  unfinished, of backup %s: keep clients away, and if `drover restore` has stopped, run it again\n", s.Restoring)
+		fmt.Fprintf(w, "Restore  unfinished, of backup %s, so clients are refused: if `drover restore` has stopped, run it again, or give it up with --dismiss\n", s.Restoring)
 	}
 	fmt.Fprintf(w, "Load     %s\n", balance)
 	for _, excuse := range s.Excused {

@@ -38,6 +38,7 @@ type loader struct {
 	db     *router.Router
 	run    uint64
 	permit clock.Time // Until when writes may enter a log. See PermitTime.
+	gated  bool       // The permit is for a restore that has closed the ranges.
 
 	age     time.Duration // The part's, when the loader was asked.
 	asked   clock.Time
@@ -103,7 +104,7 @@ func (l *loader) renewPermit(ctx context.Context) error {
 	if restore.Backup == "" || restore.Run != l.run || restore.Complete {
 		return restore.whyChanged()
 	}
-	l.permit = asked.Add(PermitTime)
+	l.permit, l.gated = asked.Add(PermitTime), restore.Gate != 0
 	return nil
 }
 
@@ -126,6 +127,9 @@ func (l *loader) send() (err error) {
 	done.Add(len(l.batch))
 	for _, p := range l.batch {
 		p.done = &done
+		if l.gated {
+			p.req.Options.Flags |= wire.ForRestore
+		}
 		l.db.SubmitUntil(&p.req, l.permit, p)
 	}
 	done.Wait()

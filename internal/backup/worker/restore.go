@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
@@ -37,7 +38,14 @@ type Restore struct {
 	Recovery ranges.Recovery `json:"recovery,omitempty"`
 	// InDoubt is set by a recovery that rebuilds the system range. The restore may have ended, so the cluster's keys may be clients'.
 	InDoubt bool `json:"in_doubt,omitempty"`
+	// Gate is recorded before any range is sent it, and never falls. It is zero if a version without gates made the record.
+	Gate wire.Gate `json:"gate,omitempty"`
+	// Unproven says that the cluster has yet to be found empty behind the closed gate. Any keys are its clients'.
+	Unproven bool `json:"unproven,omitempty"`
 }
+
+// Opening reports whether clients are being let in again. Nothing may be loaded any more.
+func (r Restore) Opening() bool { return r.Backup != "" && r.Gate != 0 && !r.Gate.Closed() }
 
 // Has reports whether a part has been loaded.
 func (r Restore) Has(part int) bool {
@@ -53,6 +61,9 @@ func (r Restore) With(parts []int) Restore {
 	}
 	return r
 }
+
+// Equal reports whether two records are the same.
+func (r Restore) Equal(other Restore) bool { return bytes.Equal(r.encode(), other.encode()) }
 
 func (r Restore) encode() []byte {
 	if r.Backup == "" && r.Run == 0 {
@@ -74,17 +85,13 @@ func readRestore(ctx context.Context, db *router.Router) (r Restore, stored []by
 	return r, stored, err
 }
 
-// readRecovery returns the cluster's latest recovery. The system range has its number before any range that it rebuilds can serve.
-func readRecovery(ctx context.Context, db *router.Router) (ranges.Recovery, error) {
+// readMembers returns the member list. It has the number of the latest recovery before any range that this rebuilds can serve.
+func readMembers(ctx context.Context, db *router.Router) (*membership.List, error) {
 	resp, err := onSystemRange(ctx, db, coordinator.MemberListKey, wire.Request{Op: wire.Get})
 	if err != nil || resp.Code == wire.No {
-		return 0, err
+		return new(membership.List), err
 	}
-	list, err := membership.Decode(resp.Value)
-	if err != nil {
-		return 0, err
-	}
-	return list.Bar.Recovery, nil
+	return membership.Decode(resp.Value)
 }
 
 func onSystemRange(ctx context.Context, db *router.Router, key string, req wire.Request) (wire.Response, error) {
@@ -114,10 +121,19 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 	db := w.cfg.Node.NewRouter()
 	defer db.Close()
 	v.Restore, _, err = readRestore(ctx, db)
-	if err == nil {
-		v.Recovery, err = readRecovery(ctx, db)
+	if err != nil {
+		return v, err
 	}
-	for req := (wire.Request{Op: wire.Scan, Limit: 1}); err == nil; {
+	list, err := readMembers(ctx, db)
+	if err != nil {
+		return v, err
+	}
+	v.Recovery = list.Bar.Recovery
+	req := wire.Request{Op: wire.Scan, Limit: 1}
+	if list.ClusterVersion >= version.ClosedRanges {
+		req.Options.Flags = wire.ForRestore
+	}
+	for err == nil {
 		var page wire.Response
 		page, err = settled(db.Do(ctx, req))
 		if len(page.Pairs) > 0 {
@@ -135,6 +151,8 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 type RestoreChange struct{ Old, New Restore }
 
 var errTakenOver = api.Errorf(api.Refused, "another `drover restore` has taken over, or is under way; run only one at a time")
+
+var errNoGate = api.Errorf(api.Refused, "this `drover restore` would not keep clients out meanwhile; run that of version %v or later", version.ClosedRanges)
 
 var errRecovered = api.Errorf(api.Refused, "`drover recover` has run meanwhile, and may have lost keys that were loaded")
 
@@ -158,15 +176,18 @@ func (w *Worker) swapRestore(ctx context.Context, change RestoreChange) (rpc.Non
 		current, stored, err := readRestore(ctx, db)
 		req := wire.Request{Op: wire.CompareAndSet, Expected: stored, Value: change.New.encode()}
 		switch {
-		case err != nil || bytes.Equal(current.encode(), req.Value):
+		case err != nil || current.Equal(change.New):
 			return rpc.None{}, err
-		case !bytes.Equal(current.encode(), change.Old.encode()):
+		case !current.Equal(change.Old):
 			return rpc.None{}, current.whyChanged()
 		case stored == nil:
 			req.Op = wire.PutIfAbsent
 		}
-		if latest, err := readRecovery(ctx, db); err != nil || latest != change.New.Recovery {
+		switch list, err := readMembers(ctx, db); {
+		case err != nil || list.Bar.Recovery != change.New.Recovery:
 			return rpc.None{}, cmp.Or[error](err, errRecovered)
+		case change.New.Backup != "" && change.New.Gate == 0 && list.ClusterVersion >= version.ClosedRanges:
+			return rpc.None{}, errNoGate
 		}
 		if resp, err := onSystemRange(ctx, db, api.RestoreKey, req); err != nil || resp.Code == wire.OK {
 			return rpc.None{}, err

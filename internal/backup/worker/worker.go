@@ -40,6 +40,7 @@ const (
 	LoadPart     rpc.Method[PartRequest, PartResult] = "backup/load-part"
 	CheckVacancy rpc.Method[rpc.None, Vacancy]       = "backup/check-vacancy"
 	SwapRestore  rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
+	SetGate      rpc.Method[wire.Gate, rpc.None]     = "backup/set-gate"
 )
 
 // Slots is how many parts a node works on at once, for all callers together. Each takes
@@ -96,6 +97,7 @@ func New(cfg Config) *Worker {
 	handle(w, LoadPart, w.loadPart)
 	handle(w, CheckVacancy, w.checkVacancy)
 	handle(w, SwapRestore, w.swapRestore)
+	handle(w, SetGate, w.setGate)
 	return w
 }
 

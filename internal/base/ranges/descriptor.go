@@ -99,17 +99,18 @@ func (d *Descriptor) Joint() bool {
 	return joint
 }
 
-// Replicated reports whether the range has as many voters as it should, not counting one that
-// is only being promoted.
-func (d *Descriptor) Replicated() bool {
-	voters := 0
+// Voters counts the range's voters, but not one that is only being promoted.
+func (d *Descriptor) Voters() (n int) {
 	for _, r := range d.Replicas {
 		if r.Role.InOldSet() {
-			voters++
+			n++
 		}
 	}
-	return voters >= Copies
+	return n
 }
+
+// Replicated reports whether the range has as many Voters as it should.
+func (d *Descriptor) Replicated() bool { return d.Voters() >= Copies }
 
 // Quorum reports whether the replicas that agree are a majority of every voter
 // set that the range needs.

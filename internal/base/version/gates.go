@@ -11,6 +11,9 @@ const (
 	// VouchedReads has heartbeats name their machine and the last one heard, and forwards carry their sender's clock.
 	// A client's frames carry its clock to any node whose program is of this version.
 	VouchedReads = V0_3
+
+	// ClosedRanges is wire.SetGate, wire.ForRestore, and the record of a statemachine.Access.
+	ClosedRanges = V0_3
 )
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.

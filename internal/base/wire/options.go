@@ -77,6 +77,9 @@ const (
 	// KeysOnly has a Scan answer with empty values.
 	KeysOnly
 
+	// ForRestore marks a Get, a Put, a Scan or a SetGate as a restore's, which passes a closed Gate. Only nodes may set it.
+	ForRestore
+
 	flagLimit
 )
 
@@ -111,8 +114,11 @@ func (o Options) check(op Op) error {
 	case Expire:
 		allowed, takesTTL = ReturnOld|IfNoTTL|IfTTL|IfLater|IfSooner, true
 	}
+	if op == Get || op == Put || op == Scan || op == SetGate {
+		allowed |= ForRestore
+	}
 	switch {
-	case o.Flags&^allowed != 0, o.TTL != 0 && !takesTTL, o.Room != 0 && !o.Has(ReturnOld), o.Room > MaxValueBytes:
+	case op == SetGate && !o.Has(ForRestore), o.Flags&^allowed != 0, o.TTL != 0 && !takesTTL, o.Room != 0 && !o.Has(ReturnOld), o.Room > MaxValueBytes:
 		return fmt.Errorf("operation %d does not take the options %+v", op, o)
 	case o.TTL > MaxTTL:
 		return fmt.Errorf("time to live of %v is over the limit of 200 years", o.TTL)

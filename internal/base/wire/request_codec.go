@@ -49,7 +49,7 @@ func (p *Response) Clone() Response {
 // the op and its options, and the lengths of keys and values.
 func (q *Request) CheckSizes() error {
 	keyLimit := MaxKeyBytes
-	if q.Op == Scan {
+	if q.Op == Scan || q.Op == SetGate {
 		keyLimit = MaxBoundBytes
 	}
 	switch key, value := max(len(q.Key), len(q.End)), max(len(q.Value), len(q.Expected)); {
@@ -59,7 +59,7 @@ func (q *Request) CheckSizes() error {
 		return fmt.Errorf("key of %d bytes is over the limit of %d", key, MaxKeyBytes)
 	case value > MaxValueBytes:
 		return fmt.Errorf("value of %d bytes is over the limit of %d", value, MaxValueBytes)
-	case q.Options != Options{}:
+	case q.Options != Options{}, q.Op == SetGate:
 		return q.Options.check(q.Op)
 	}
 	return nil
@@ -130,7 +130,7 @@ func (q *Request) Append(b []byte) []byte {
 		b = codec.AppendUint(codec.AppendBytes(b, q.End), q.Limit)
 	case CompareAndSet, CompareAndDelete:
 		b = codec.AppendBytes(b, q.Expected)
-	case Increment:
+	case Increment, SetGate:
 		b = codec.AppendInt(b, q.Delta)
 	}
 	return codec.EndSection(b, start)
@@ -167,7 +167,7 @@ func ReadRequest(outer *codec.Reader) Request {
 		q.End, q.Limit = readBytes(r), codec.Uint[uint32](r)
 	case CompareAndSet, CompareAndDelete:
 		q.Expected = readBytes(r)
-	case Increment:
+	case Increment, SetGate:
 		q.Delta = r.Int()
 	}
 	if r.Err() != nil {

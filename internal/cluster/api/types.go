@@ -6,14 +6,13 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // InitResult is the outcome of Init.
 type InitResult struct {
 	Cluster string `json:"cluster"`
 	Nodes   int    `json:"nodes"`
-
-	Silent []string `json:"silent,omitempty"` // The addresses on the join list at which no node answers.
 }
 
 // Status is the whole cluster at a glance.
@@ -67,6 +66,8 @@ type RestoreRecord struct {
 	Backup  string `json:"backup"` // Empty unless the restore is unfinished.
 	Run     uint64 `json:"run"`
 	InDoubt bool   `json:"in_doubt,omitempty"`
+
+	Gate wire.Gate `json:"gate,omitempty"`
 }
 
 // DecodeRestore returns the zero record for a value that is missing.

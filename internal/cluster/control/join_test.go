@@ -2,12 +2,19 @@ package control
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 )
 
 func TestInitWaitsForAListedNodeThatIsStillStarting(t *testing.T) {
@@ -29,8 +36,57 @@ func TestInitWaitsForAListedNodeThatIsStillStarting(t *testing.T) {
 	cfg.Join = []string{server.Listener.Addr().String()}
 	a := NewAgent(cfg)
 	defer a.rpc.Close()
-	go func() { <-a.joining.bootstrapped }()
-	if others, err := a.bootstrap(t.Context()); err != nil || !others[2] {
+	if _, others, err := a.checkJoinList(t.Context()); err != nil || !others[2] {
 		t.Errorf("bootstrapped with %v: %v", others, err)
+	}
+}
+
+// waitingAt serves a node that waits to join, and has the given token.
+func waitingAt(t *testing.T, token membership.Token) *httptest.Server {
+	a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
+	a.joining.request = &JoinRequest{Token: token}
+	server := httptest.NewServer(a.Handler())
+	t.Cleanup(server.Close)
+	return server
+}
+
+// The one name on the list stands for several nodes, and for IPv6 addresses on which none listens.
+func TestEveryAddressOfANameMustAnswerBeforeInitIsAdvised(t *testing.T) {
+	second, third := waitingAt(t, 2), waitingAt(t, 3)
+	servers := map[string]*httptest.Server{"127.0.0.2:7400": second}
+	a := NewAgent(Config{
+		Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Join: []string{"db:7400"},
+		LookUp: func(context.Context, string, string) ([]netip.Addr, error) {
+			return []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr("127.0.0.3"), netip.MustParseAddr("127.0.0.2")}, nil
+		},
+		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if server := servers[addr]; server != nil {
+				return new(net.Dialer).DialContext(ctx, "tcp", server.Listener.Addr().String())
+			}
+			return nil, errors.New("no route")
+		},
+	})
+	defer a.rpc.Close()
+	a.joining.request = &JoinRequest{Token: 1}
+	a.listening.Store(int64(clock.Now().Add(-remindTime)))
+	why := func() string { return a.whyWaiting(a.callRoll(t.Context(), a.cfg.Join)).Error() }
+
+	if got, want := why(), "127.0.0.2:7400 (db) has no cluster; 127.0.0.3:7400 (db) does not answer: no route"; got != want {
+		t.Errorf("it waits because %s", got)
+	}
+	servers["127.0.0.3:7400"] = third
+	if got := why(); !strings.Contains(got, "drover init") {
+		t.Errorf("it waits because %s", got)
+	}
+	if _, others, err := a.checkJoinList(t.Context()); err != nil || founders(others) != 3 {
+		t.Errorf("init would await %v: %v", others, err)
+	}
+
+	_, _ = a.answerGreeting(t.Context(), coordinator.Greeting{Cluster: 7, Addr: "survivor:7400"})
+	if got := why(); strings.Contains(got, "drover init") || !strings.Contains(got, "survivor:7400") {
+		t.Errorf("it waits because %s", got)
+	}
+	if _, _, err := a.checkJoinList(t.Context()); err == nil {
+		t.Error("init would found a second cluster")
 	}
 }

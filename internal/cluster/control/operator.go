@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -27,17 +28,14 @@ func (o *Operator) Init(ctx context.Context) (api.InitResult, error) {
 	if err != nil {
 		return api.InitResult{}, err
 	}
-	result, err := o.awaitInitialNodes(ctx, others)
-	if err == nil {
-		result.Silent = o.agent.silentAmong(ctx, o.agent.cfg.Join)
-	}
-	return result, err
+	return o.awaitInitialNodes(ctx, others)
 }
 
 // awaitInitialNodes waits for the other nodes to join and to take their replicas.
 func (o *Operator) awaitInitialNodes(ctx context.Context, others map[membership.Token]bool) (api.InitResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
+	voters := founders(others)
 	for clock.Sleep(ctx, pollInterval) {
 		s, err := o.Status(ctx)
 		if err != nil || s.Stale != "" || s.Ranges == 0 || s.Unavailable > 0 {
@@ -49,9 +47,17 @@ func (o *Operator) awaitInitialNodes(ctx context.Context, others map[membership.
 				delete(others, token)
 			}
 		}
-		if len(others) == 0 && len(s.Nodes) == len(r.Members) && (s.Settled() || len(s.Nodes) < ranges.Copies) {
+		if len(others) == 0 && len(s.Nodes) == len(r.Members) && (s.Settled() || len(s.Nodes) < ranges.Copies) && o.allHave(ctx, voters) {
 			return api.InitResult{Cluster: s.Cluster, Nodes: len(s.Nodes)}, nil
 		}
 	}
-	return api.InitResult{}, api.Errorf(api.Refused, "the cluster was bootstrapped, but its nodes have not all joined and taken their replicas: see `drover status` and their logs")
+	return api.InitResult{}, api.Errorf(api.Refused, "the cluster was bootstrapped, but its nodes have not all joined and taken their replicas, and clients may be refused until they have: see `drover status` and their logs")
+}
+
+// allHave reports whether every range has at least that many voters.
+func (o *Operator) allHave(ctx context.Context, voters int) bool {
+	all, err := o.Ranges(ctx, api.RangeQuery{})
+	return err == nil && !slices.ContainsFunc(all, func(r api.Range) bool {
+		return len(slices.DeleteFunc(r.Replicas, func(rep api.Replica) bool { return rep.Role != ranges.Voter.String() })) < voters
+	})
 }

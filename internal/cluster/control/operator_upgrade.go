@@ -29,7 +29,7 @@ func (o *Operator) Upgrade(ctx context.Context) (api.Upgrade, error) {
 	for i := range u.Nodes {
 		calls.Go(func() error {
 			n := &u.Nodes[i]
-			if h, err := rpc.Call(ctx, o.agent.rpc, o.agent.peer(n.ID), callHello, rpc.None{}, joinTimeout); err == nil {
+			if h, err := rpc.Call(ctx, o.agent.rpc, o.agent.peer(n.ID), callHello, o.agent.greeting(), joinTimeout); err == nil {
 				n.Version, n.Answers = h.Version, true
 			}
 			return ctx.Err()

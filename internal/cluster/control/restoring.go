@@ -31,7 +31,7 @@ func (a *Agent) restoring(ctx context.Context) (backup string, inDoubt bool) {
 // shareRestore copies the record of a restore to the member list if it has begun or ended, so that it outlasts the system range's nodes.
 func (a *Agent) shareRestore(ctx context.Context, co *coordinator.Coordinator) {
 	held, listed := a.heldRestore(ctx), a.MemberList().Restore
-	if held.Applied != 0 && (held.Backup != listed.Backup || held.InDoubt != listed.InDoubt) {
+	if held.Applied != 0 && (held.Backup != listed.Backup || held.InDoubt != listed.InDoubt || held.Gate != listed.Gate) {
 		_ = co.NoteRestore(ctx, held) // The next round tries again.
 	}
 }
@@ -51,7 +51,7 @@ func (a *Agent) heldRestore(ctx context.Context) membership.RestoreCopy {
 		go func() { // The disk may have stalled.
 			if value, _, err := db.Get(space, []byte(api.RestoreKey), nil); err == nil {
 				record := api.DecodeRestore(value)
-				held.Backup, held.InDoubt = record.Backup, record.InDoubt
+				held.Backup, held.InDoubt, held.Gate = record.Backup, record.InDoubt, record.Gate
 				found <- held
 			}
 		}()

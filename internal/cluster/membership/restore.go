@@ -4,12 +4,14 @@ import (
 	"cmp"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // A RestoreCopy is what one replica of the system range has applied of the record of a restore. It is zero for a node that has none.
 type RestoreCopy struct {
 	Backup     string            `json:"backup"`
 	InDoubt    bool              `json:"in_doubt,omitempty"`
+	Gate       wire.Gate         `json:"gate,omitempty"`
 	Generation ranges.Generation `json:"generation"`
 	Applied    ranges.Index      `json:"applied"`
 }

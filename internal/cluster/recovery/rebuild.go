@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
@@ -28,6 +29,8 @@ type job struct {
 
 	Logs      []plan.Log // The outlines of all nodes' logs.
 	Survivors []membership.Member
+
+	Gate wire.Gate `json:",omitempty"` // That of the newest member list. A copy may have missed the start of a restore, or its end.
 }
 
 type systemJob struct {
@@ -244,6 +247,8 @@ func (b *builder) install(ctx context.Context, old *statemachine.State, span ran
 	if b.system != nil {
 		// Of two routes to one range, the leader of the later term is believed.
 		state.Term = ranges.Term(desc.Generation)
+	} else {
+		state.Access.Gate = max(old.Access.Gate, b.job.Gate)
 	}
 	records := state.Records()
 	home, err := stage.Commit(records)
@@ -314,13 +319,16 @@ func (b *builder) restartRestore() error {
 	if err != nil {
 		return err
 	}
-	backup, listed := api.DecodeRestore(stored).Backup, b.system.Members.Restore
+	record, listed := api.DecodeRestore(stored), b.system.Members.Restore
+	backup := record.Backup
 	if b.from == nil || cmp.Or(
 		cmp.Compare(listed.Generation.Recovery(), b.from.Desc.Generation.Recovery()),
 		cmp.Compare(listed.Applied, max(b.from.Applied.Index, b.changes[api.RestoreKey].index))) > 0 {
 		backup = listed.Backup
 	}
-	value, err := json.Marshal(api.RestoreRecord{Backup: backup, Run: uint64(b.job.Bar.Recovery.FirstGeneration()), InDoubt: backup != ""})
+	value, err := json.Marshal(api.RestoreRecord{
+		Backup: backup, Run: uint64(b.job.Bar.Recovery.FirstGeneration()), InDoubt: backup != "", Gate: max(record.Gate, listed.Gate),
+	})
 	b.changes[api.RestoreKey] = change{value: value}
 	return err
 }

@@ -91,7 +91,9 @@ func (w *Write) began(now time.Duration) time.Duration {
 }
 
 // tests reports whether applying w takes its key's value.
-func (w *Write) tests() bool { return (w.Op.Conditional() || w.Options.Flags != 0) && !w.decided }
+func (w *Write) tests() bool {
+	return (w.Op.Conditional() || w.Options.Flags&^wire.ForRestore != 0) && !w.decided
+}
 
 // NeedsWhole reports whether applying a write takes all of its key's value, however long that is.
 // An entry of a few such writes can take many megabytes to apply, so leaders limit them.

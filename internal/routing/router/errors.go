@@ -71,6 +71,9 @@ type refusal struct {
 }
 
 func (r refusal) Error() string {
+	if r.code == wire.Unavailable && r.detail != "" {
+		return fmt.Sprintf("%v does not serve %v: %s", r.node, r.id, r.detail)
+	}
 	text := fmt.Sprintf(refusalText(r.code), r.node, r.id)
 	if r.detail != "" {
 		text += " (" + r.detail + ")"

@@ -30,6 +30,7 @@ func (c *call) needsStamp() bool {
 func (c *call) askClock(t target) {
 	ask := &clockAsk{call: c, home: c.home, target: t, sent: clock.Now()}
 	req := wire.AskClock(c.home.id, c.req.Key)
+	req.Options.Flags |= c.req.Options.Flags & wire.ForRestore
 	req.Forward, req.Since = t.forward, ask.sent
 	if err := t.conn.SendCosting(c.cost(), &req, c.until, ask); err != nil {
 		c.retryUnsent(t.conn, err)

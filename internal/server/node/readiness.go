@@ -60,7 +60,19 @@ func (inc *incarnation) readyz() error {
 	if inc.unreachable.Load() {
 		return errUnreachable
 	}
+	if h := inc.host.Load(); h != nil && h.awaitsFounders() {
+		return errors.New("this node cannot serve: its cluster is new, and the first nodes have not all taken their replicas")
+	}
 	return nil
+}
+
+// awaitsFounders reports whether this node has a replica of a first range that has yet to get its voters.
+func (h *storeHost) awaitsFounders() bool {
+	awaits, _ := ask(h, lookInterval, func(s *store.Store) bool {
+		state, _ := s.Holding(ranges.FirstRange)
+		return state != nil && state.Access.Founders != 0
+	})
+	return awaits
 }
 
 // watchReadiness keeps incarnation.unfit up to date until ctx ends.

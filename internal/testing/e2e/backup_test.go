@@ -390,16 +390,11 @@ func TestPausedNodeCannotOverwriteAfterTheRestore(t *testing.T) {
 		return 0
 	})
 	c := source.another(usingS3(server, localcluster.Options{}))
-	db := c.dial(c.Nodes()...)
 	restore := c.inBackground("restore", "--from", s3URL)
 	restore.await(t, readers) // This one checks the part.
 	name := restore.await(t, readers)
 	loader := c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *localcluster.Node) bool { return n.String() == name })]
-	for ctx, found := testContext(t), false; !found; {
-		var err error
-		_, found, err = db.Get(ctx, []byte(groupKey(0, 0)))
-		check(t, err)
-	}
+	c.awaitFirstKey()
 	loader.Pause()
 	restore.succeeds(t)
 	c.contents().mustEqual(t, data)
@@ -448,7 +443,9 @@ func TestBackupDuringAnUpgrade(t *testing.T) {
 	u.install(u.current, u.Node(0), u.Node(1))
 	u.run("backup", "--to", dir)
 	u.run("del", "k")
-	u.run("restore", "--from", dir)
+	u.refuses("upgrade finish", "restore", "--from", dir) // The old nodes could not keep clients out.
+	_, err := u.Node(2).Run(testContext(t), "restore", "--from", dir)
+	check(t, err)
 	u.install(u.old, u.Nodes()...)
 	u.contents().mustEqual(t, dataset{"k": "v"})
 }
@@ -464,6 +461,7 @@ func TestBackupWithoutLeasesDuringAnUpgrade(t *testing.T) {
 	dir := "file://" + t.TempDir()
 	u.run("backup", "--to", dir)
 	u.run("del", "k")
+	u.run("upgrade", "finish")
 	u.run("restore", "--from", dir)
 	u.contents().mustEqual(t, dataset{"k": "v"})
 }

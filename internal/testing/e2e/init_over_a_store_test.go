@@ -3,7 +3,6 @@ package e2e
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/drover-kv/drover/internal/testing/localcluster"
@@ -37,21 +36,4 @@ func TestInitIsRefusedOnANodeThatHasAClustersFiles(t *testing.T) {
 		t.Log(out, err)
 	}
 	c.prints("v", "get", "k")
-}
-
-// A wiped node cannot tell a cluster that is down from machines that have not been set up yet.
-func TestInitNamesTheListedNodesThatDoNotAnswer(t *testing.T) {
-	needsCores(t, 2)
-	c := start(t, localcluster.Options{})
-	c.Kill()
-	n := c.Node(0)
-	check(t, os.RemoveAll(n.Dir))
-	check(t, n.Start())
-	eventually(t, func() error {
-		out, err := n.Run(testContext(t), "init")
-		if err == nil && (!strings.Contains(out, c.Node(1).Listen) || !strings.Contains(out, c.Node(2).Listen)) {
-			t.Errorf("init printed %q", out)
-		}
-		return err
-	})
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -31,12 +31,40 @@ func (c cluster) startEmpty(nodes ...*localcluster.Node) {
 	}
 }
 
-// The first node founds a cluster before the others are up, and is down when they start.
+// A wiped node cannot tell a cluster that is down from machines that have not been set up yet. Nor can two.
+func TestInitNeedsEveryListedNode(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{})
+	c.Kill()
+	for i, n := range c.Nodes()[:2] {
+		c.startEmpty(n)
+		out, err := n.Run(testContext(t), "init")
+		if err == nil {
+			t.Fatalf("init has made a second cluster: %s", out)
+		}
+		_, advice := n.Run(testContext(t), "status")
+		for _, silent := range c.Nodes()[i+1:] {
+			if text := silent.Listen + " does not answer"; !strings.Contains(err.Error(), text) || !strings.Contains(fmt.Sprint(advice), text) {
+				t.Errorf("init ended with %v, and status with %v", err, advice)
+			}
+		}
+		log, err := os.ReadFile(n.LogFile)
+		check(t, err)
+		if all := fmt.Sprint(advice, string(log)); strings.Contains(all, "drover init") {
+			t.Errorf("%v advises init: %s", n, all)
+		}
+	}
+	c.startEmpty(c.Node(2))
+	c.run("init")
+}
+
+// The first node founds a cluster with a list of its own, and is down when the others start.
 func TestInitIsRefusedWhileTheFirstListedNodeIsDown(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
 	c.Kill()
 	first, others := c.Node(0), c.others(c.Node(0))
+	first.Flags = []string{"--join", first.Listen}
 	c.startEmpty(first)
 	c.run("init")
 	c.run("put", "k", "v")
@@ -51,20 +79,6 @@ func TestInitIsRefusedWhileTheFirstListedNodeIsDown(t *testing.T) {
 	c.startNodes(first)
 	c.wait()
 	c.prints("v", "get", "k")
-}
-
-// This node sees what it saw when it founded the first cluster, if the others were not up then.
-func TestInitIsRefusedOnAWipedFirstNodeWhileItsClusterIsDown(t *testing.T) {
-	needsCores(t, 2)
-	if knownbug.Expect(t, "init-founds-a-second-cluster", "init has made a second cluster") {
-		return
-	}
-	c := start(t, localcluster.Options{})
-	c.Kill()
-	c.startEmpty(c.Node(0))
-	if out, err := c.Run(testContext(t), "init"); err == nil {
-		t.Errorf("init has made a second cluster: %s", out)
-	}
 }
 
 // The old node could not join the new cluster, and so would never know of it.
@@ -98,7 +112,7 @@ func TestInitOnAnotherNodeIsKnownToTheFirst(t *testing.T) {
 	c := start(t, localcluster.Options{})
 	c.Kill()
 	first, second := c.Node(0), c.Node(1)
-	c.startEmpty(first, second)
+	c.startEmpty(c.Nodes()...)
 	ctx, stop := context.WithCancel(testContext(t))
 	var running sync.WaitGroup
 	running.Go(func() { _, _ = second.Run(ctx, "init") }) // It may or may not end before its node does.
@@ -106,6 +120,7 @@ func TestInitOnAnotherNodeIsKnownToTheFirst(t *testing.T) {
 	}
 	first.Kill()
 	second.Kill()
+	c.Node(2).Kill()
 	stop()
 	running.Wait()
 

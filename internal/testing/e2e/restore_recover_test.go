@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/bucket/s3test"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
@@ -139,8 +140,8 @@ func TestARecoveryDoesNotReviveARestoreThatHasEnded(t *testing.T) {
 func TestARestoreDoesNotGoOnOnceTheSystemRangeIsRebuilt(t *testing.T) {
 	needsCores(t, 2)
 	h := holdRestore(t)
-	want := dataset{"a": "from a client"}
-	h.store(want)
+	want := dataset{"a": "perhaps from a client"}
+	h.plant(want)
 	h.system[0].Kill()
 	h.recoverFrom(h.system)
 	h.release[0]()
@@ -148,9 +149,10 @@ func TestARestoreDoesNotGoOnOnceTheSystemRangeIsRebuilt(t *testing.T) {
 	h.failsWith("could not tell")
 	h.prints("perhaps unfinished", "status")
 	h.refuses("could not tell", "restore", "--from", s3URL)
-	h.contents().mustEqual(t, want)
+	h.closedContents().mustEqual(t, want)
+	h.refusesClients("a", "restore is unfinished")
 
-	h.run("del", "a")
+	h.asRestore(wire.Request{Op: wire.Put, Key: []byte("a"), Options: wire.Options{TTL: -1}}) // This deletes it.
 	h.run("restore", "--from", s3URL)
 	h.contents().mustEqual(t, h.data)
 	if s := h.status(); s.Restoring != "" || s.RestoreInDoubt {
@@ -162,9 +164,8 @@ func TestARestoreDoesNotGoOnOnceTheSystemRangeIsRebuilt(t *testing.T) {
 func TestADoubtAboutARestoreCanBeDismissed(t *testing.T) {
 	needsCores(t, 2)
 	h := holdRestore(t)
-	h.refuses("beyond doubt", "restore", "--dismiss")
-	want := dataset{"a": "from a client"}
-	h.store(want)
+	want := dataset{"a": "perhaps from a client"}
+	h.plant(want)
 	h.system[0].Kill()
 	h.recoverFrom(h.system)
 	h.prints("restore --dismiss", "status")
@@ -202,7 +203,8 @@ func TestARestoreLoadsAgainWhatARecoveryHasLost(t *testing.T) {
 	h.release[1]()
 	h.failsWith("has run meanwhile")
 
-	h.run("put", "other", "In an empty cluster no part counts as loaded.")
+	h.refusesClients("a", "restore is unfinished")
+	h.plant(dataset{"other": "In an empty cluster no part counts as loaded."})
 	h.run("restore", "--from", s3URL)
 	h.run("del", "other")
 	h.contents().mustEqual(t, h.data)

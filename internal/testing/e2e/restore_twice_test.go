@@ -40,24 +40,19 @@ func TestASecondRestoreDoesNotDeleteTheRecordOfTheFirst(t *testing.T) {
 		return 0
 	})
 	c := source.another(usingS3(server, localcluster.Options{}))
-	db := c.dial(c.Nodes()...)
 	first := c.inBackground("restore", "--from", s3URL)
 	first.await(t, held)
 	second := c.inBackground("restore", "--from", s3URL)
 	second.await(t, held)
 	close(release[2])
-	for ctx, found := testContext(t), false; !found; {
-		var err error
-		_, found, err = db.Get(ctx, []byte(groupKey(0, 0)))
-		check(t, err)
-	}
+	c.awaitFirstKey()
 	first.kill()
 	close(release[3])
 	<-second.ended
 
 	if second.err != nil {
 		t.Logf("the second command ended with %v", second.err)
-		if keys := len(c.contents()); c.status().Restoring == "" {
+		if keys := len(c.closedContents()); c.status().Restoring == "" {
 			t.Errorf("the cluster has %d of %d keys, and the status shows no unfinished restore", keys, len(want))
 		}
 		c.run("restore", "--from", s3URL)

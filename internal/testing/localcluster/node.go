@@ -93,6 +93,9 @@ func (n *Node) args() []string {
 	for _, peer := range n.cluster.Nodes() {
 		join = append(join, cmp.Or(peer.Advertise, peer.Listen))
 	}
+	if slices.Contains(n.Flags, "--join") { // Lists add up.
+		join = nil
+	}
 	return append([]string{
 		"node", "--exit-with-stdin", "--dir", n.Dir, "--listen", n.Listen, "--resp", n.RESP, "--http", n.HTTP,
 		"--advertise", n.Advertise, "--zone", n.Zone, "--join", strings.Join(join, ","),
