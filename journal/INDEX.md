@@ -29,6 +29,7 @@ Written by `go run ./tools/journal`.
 - [How much garbage a node keeps](decisions/heap.md)
 - [Huge pages for Go's heap](decisions/huge-pages.md)
 - [What an operator sees in an incident, and when a node is forgotten](decisions/incidents.md)
+- [Kept bugs are named points in the code](decisions/kept-bugs-as-points.md)
 - ["Even" rides out a node's lapse](decisions/lapses.md)
 - [Pacing snapshots by a learned baseline](decisions/learned-pace.md)
 - [Liveness and leases without per-range traffic](decisions/liveness.md)
@@ -66,6 +67,7 @@ Written by `go run ./tools/journal`.
 - [A node that works in rounds](decisions/rounds.md)
 - [Security](decisions/security.md)
 - [Sending: at once, or spaced by the round trip](decisions/sending.md)
+- [A cluster serves only when it is whole](decisions/serving-only-when-whole.md)
 - [A split copies no sessions](decisions/sessions-and-splits.md)
 - [Shunning on suspicion](decisions/shunning-on-suspicion.md)
 - [Simulating the control plane, and a script for every kept bug](decisions/simulating-the-control-plane.md)
@@ -116,7 +118,6 @@ Written by `go run ./tools/journal`.
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
-- [A repeated `init` can found a second cluster](bugs/init-founds-a-second-cluster.md)
 - [A key does not age while its range's nodes are down](bugs/keys-do-not-age-while-down.md)
 - [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
@@ -265,6 +266,7 @@ Written by `go run ./tools/journal`.
 - [After crashes of nodes, an idle Go client could miss the replacement of all nodes](bugs/idle-client-misses-new-nodes.md)
 - [Idle Go clients beyond the nodes' limits evicted other connections without end](bugs/idle-clients-evict-each-other.md)
 - [An idle range could keep a session for a whole retention after it was due](bugs/idle-range-keeps-a-session-twice-over.md)
+- [A repeated `init` can found a second cluster](bugs/init-founds-a-second-cluster.md)
 - [An `init` that the first node never heard of allowed a second](bugs/init-is-unknown-to-the-first-node.md)
 - [`init` founds a new cluster over a node's own store](bugs/init-over-a-store.md)
 - [A node exited once its quota of inodes was used up](bugs/inode-quota-ends-the-process.md)
