@@ -32,7 +32,13 @@ type faultyCluster struct {
 
 func startFaulty(t *testing.T, nodes int) *faultyCluster {
 	c := new(faultyCluster)
-	c.cluster = start(t, localcluster.Options{Binary: localtest.LabBinary(t), Nodes: nodes, Prepare: func(n *localcluster.Node) error {
+	c.cluster = start(t, c.options(t, nodes))
+	return c
+}
+
+// options gives each node a proxy that obeys c.
+func (c *faultyCluster) options(t *testing.T, nodes int) localcluster.Options {
+	return localcluster.Options{Binary: localtest.LabBinary(t), Nodes: nodes, Prepare: func(n *localcluster.Node) error {
 		proxy, err := faultinject.NewProxy(func(addr string) faultinject.Link {
 			_, blocked := c.blocked.Load(addr)
 			_, isolated := c.isolated.Load(n.Index)
@@ -46,8 +52,7 @@ func startFaulty(t *testing.T, nodes int) *faultyCluster {
 			c.proxies, n.Flags = append(c.proxies, proxy), append(n.Flags, proxy.Flag())
 		}
 		return err
-	}})
-	return c
+	}}
 }
 
 func (c *faultyCluster) stopDisk(n *localcluster.Node) (heal func()) {

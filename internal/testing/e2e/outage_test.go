@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 const day = 24 * time.Hour
@@ -82,7 +83,8 @@ func TestKeysAgeInABackup(t *testing.T) {
 	source.prints("Backed up 3 keys", "backup", "--to", url)
 	source.Kill()
 
-	c := startFaulty(t, 3)
+	c := new(faultyCluster)
+	c.cluster = source.another(c.options(t, 3))
 	c.proxies[0].SetDateError(day)
 	c.wait()
 	time.Sleep(time.Until(expired))
@@ -104,7 +106,7 @@ func TestKeysAgeInABackupOfTheLastRelease(t *testing.T) {
 	}
 	ended := time.Now()
 	time.Sleep(3 * time.Second)
-	c := startFaulty(t, 1)
+	c := u.another(localcluster.Options{Nodes: 1})
 	c.run("restore", "--from", url)
 	mustHaveAged(t, c.dial(c.Nodes()...), "hour", sent, ended)
 }
