@@ -1,7 +1,5 @@
 # `split` can stay with a node that is cut off, and fail after a minute
 
-Status: open.
-
 **How it showed.** [Operating](../../docs/operating.md) says that commands go by the node in `--addr` that sees the most. An independent tester cut nodes off from the others, but not from the command,
 and ran `drover split` with all addresses. The range had its majority throughout.
 
@@ -19,9 +17,9 @@ The error is true, and nothing is lost. But it says to run the command again, wh
 The node tries for a minute, by which time the command has stopped trying other addresses.
 
 **Fix.** [In part](cut-off-node-lists-sound-ranges.md): a node refuses a split if its reports already fail, and it reaches no other. It looks only once, as the split begins.
-No fix for the rest has been tried. The command could ask for the status while a split takes long, and begin again at a node that sees more. That would serve nodes of 0.1.0 too.
-Until then, name only nodes that `drover status` calls live in `--addr`.
+For the rest, a command whose split has taken 2 s asks its node for the status. If that has no planner and another address shows more, the command begins again there.
+To try the next address after any 2 s was not chosen: a bulk split takes longer than that on a sound node.
 
-**Cost.** None, beyond that of the part that is mended.
+**Cost.** One status every 2 s during a long split with several addresses. A split that is begun again does not count the ranges that its first try made.
 
-**Test.** `TestASplitPassesOverTwoNodesThatAreCutOffTogether`, which is expected to fail.
+**Test.** `TestASplitPassesOverTwoNodesThatAreCutOffTogether`, which allows 5 s.

@@ -111,8 +111,24 @@ func (c *Client) Settings(ctx context.Context) ([]Setting, error) {
 	return get[[]Setting](ctx, c, "settings", nil)
 }
 
+// Split needs no planner, so it does not ask for the status first. It is safe to repeat, and so
+// begins again at another address if the node that has it turns out to be cut off.
 func (c *Client) Split(ctx context.Context, keys []Key) (SplitResult, error) {
-	return post[SplitResult](ctx, c, "split", splitRequest{Keys: keys})
+	for {
+		attempt, cancel := context.WithCancel(ctx)
+		wider := make(chan int, 1)
+		go func() {
+			wider <- c.awaitWiderView(attempt)
+			cancel()
+		}()
+		result, err := post[SplitResult](attempt, c, "split", splitRequest{Keys: keys})
+		cancel()
+		at := <-wider
+		if at < 0 || err == nil {
+			return result, err
+		}
+		c.current.Store(int32(at))
+	}
 }
 
 func (c *Client) Move(ctx context.Context, m MoveRequest) error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
 )
 
 // othersTimeout is how long the other addresses have to give a better status. One with a planner
@@ -39,6 +41,21 @@ func (c *Client) widestView(ctx context.Context, best Status) Status {
 		}
 	}
 	return best
+}
+
+// lookAroundAfter is how long a call may take before its node is suspected of being cut off.
+const lookAroundAfter = 2 * time.Second
+
+// awaitWiderView returns the index of an address that shows more than the current one, or -1 when ctx ends.
+func (c *Client) awaitWiderView(ctx context.Context) int {
+	for len(c.addrs) > 1 && clock.Sleep(ctx, lookAroundAfter) {
+		s, err := get[Status](ctx, c, "status", nil)
+		if err == nil && s.Planner == 0 && c.widestView(ctx, s).showsMoreThan(s) {
+			return int(c.current.Load())
+		}
+	}
+	<-ctx.Done()
+	return -1
 }
 
 // showsMoreThan compares s with a status that has no planner. Nodes that have missed a recovery may have one of their own.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // The other two nodes serve every range, and the command has their addresses too.
@@ -49,9 +48,6 @@ func TestRangesThatServeAreNotListedAsUnavailableByANodeThatIsCutOff(t *testing.
 // The first two nodes in --addr reach only each other. The other three are a majority of every range.
 func TestASplitPassesOverTwoNodesThatAreCutOffTogether(t *testing.T) {
 	needsCores(t, 2)
-	if knownbug.Expect(t, "split-stays-with-a-cut-off-node", "the split stays with a node that is cut off") {
-		return
-	}
 	c := startFaulty(t, 3)
 	c.wait()
 	c.run("moves", "pause")
