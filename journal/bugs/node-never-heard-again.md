@@ -13,4 +13,7 @@ A stuck sender or collector does not fit. The node registered each time that it 
 - They timed out. Reports now [shrink until they arrive](large-report-is-sent-for-ever.md), though one of 13 ranges was never large.
 - The planner's handler panicked before it noted the report. Such a report is now [logged and dropped](report-that-panics-is-repeated.md) too. No such panic was found.
 
-**Test.** None shows it. `TestASurveyThatWasRefusedIsMadeAgain`, `TestReportsShrinkUntilTheyArrive` and `TestAReportOnWhichThePlannerPanicsIsRefusedAsInvalid` cover the three ways.
+**What it does today.** A silent node is not declared dead while most of its peers report, and none of those finds fault with its heartbeats. It stays suspect, keeps its replicas, and `status` says to restart it.
+The cost is that `wait` blocks until then, and that the planner cannot follow the ranges that it leads. One peer's accusation ends the veto. `TestANodeThatItsPeersHearIsNotGivenUp` checks both.
+
+**Test.** None shows the cause. `TestASurveyThatWasRefusedIsMadeAgain`, `TestReportsShrinkUntilTheyArrive` and `TestAReportOnWhichThePlannerPanicsIsRefusedAsInvalid` cover the three ways.

@@ -27,7 +27,7 @@ type Status struct {
 	// Stale says why the figures may be old or partial; empty when they are not.
 	Stale string `json:"stale,omitempty"`
 
-	// Warnings are about what an operator may have set up by mistake, and say what to do.
+	// Warnings are about what only an operator can put right, and say what to do.
 	Warnings []string `json:"warnings,omitempty"`
 
 	// Ranges counts user ranges, and so do the figures of Nodes. Unavailable,

@@ -54,6 +54,22 @@ func (c *Coordinator) judgeTrouble() {
 	}
 }
 
+// heardByPeers reports whether most of a node's peers report, and all of those exchange heartbeats with it.
+// Such a node serves, whatever has become of its own reports, and its replicas are as good as any.
+func (c *Coordinator) heardByPeers(id ranges.NodeID) bool {
+	peers, witnesses := 0, 0
+	for peer := range c.planner.Peers(id) {
+		peers++
+		if witness := c.nodes[peer]; witness != nil && !witness.silent && witness.peers.Peers > 0 {
+			if witness.peers.Verdicts.On(id) != health.OK {
+				return false
+			}
+			witnesses++
+		}
+	}
+	return 2*witnesses > peers
+}
+
 // why returns the reason that a node is not live.
 func (n *node) why() health.Verdict {
 	if n.silent || n.trouble == health.OK {

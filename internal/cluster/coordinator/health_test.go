@@ -263,3 +263,18 @@ func TestANewPlannerDoesNotVouchForAnUnprovenVoter(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatItsPeersHearIsNotGivenUp(t *testing.T) {
+	r := newRig(t)
+	r.reports[1].Peers, r.reports[2].Peers = ranges.PeerView{Peers: 2, Live: 2}, ranges.PeerView{Peers: 2, Live: 2}
+	delete(r.reports, 3)
+	r.pass(r.deadAfter() + 2*time.Second)
+	if s := r.status(); s.Nodes[2].State != api.Suspect || !r.warns("n3 sends no reports") {
+		t.Fatalf("while its peers hear it: %+v", s)
+	}
+	r.reports[2].Peers = ranges.PeerView{Peers: 2, Live: 1, Verdicts: ranges.NodeVerdicts{{Node: 3, Verdict: health.Unreachable}}}
+	r.pass(time.Second)
+	if s := r.status(); s.Nodes[2].State != api.Dead {
+		t.Errorf("once one does not: %+v", s)
+	}
+}

@@ -113,6 +113,11 @@ func TestTheStatusSaysThatANodeCameBackEmpty(t *testing.T) {
 	if n := r.status().Nodes[3]; !r.warns(warning) || !slices.Equal(n.InPlaceOf, []ranges.NodeID{3}) {
 		t.Errorf("without its volume: %+v", r.status())
 	}
+	moves, err := r.Moves(t.Context())
+	r.must(err)
+	if !strings.Contains(strings.Join(moves.Blocked, "\n"), "n4 came up empty") {
+		t.Errorf("the planner takes it for an ordinary node: %q", moves.Blocked)
+	}
 	r.must(r.register(3, 3, ""))
 	if r.warns("empty") {
 		t.Errorf("with its volume: %q", r.status().Warnings)

@@ -29,7 +29,7 @@ function troubles(status, blocked) {
   addNodes(n => n.state === 'suspect', 'suspect', 'after dead-after, replicas are replaced wherever a range has a majority');
   add(status.under_replicated, 'warn', `${plural(status.under_replicated, 'range')} short of replicas`, 'fewer than three voters keep up');
   add(status.crowded, 'warn', `${plural(status.crowded, 'range')} crowded into too few zones`, 'the loss of a zone may take them down, so let "drover wait" return before you stop one');
-  for (const warning of status.warnings ?? []) add(true, 'warn', 'Check how the nodes are set up', warning);
+  for (const warning of status.warnings ?? []) add(true, 'warn', 'The cluster has a warning', warning);
   // Nodes that are down and unreachable have been named above.
   const lacksVoters = n => n.missing && !(isDown(n) && n.missing_reason === 'unreachable');
   for (const reason of new Set(members.filter(lacksVoters).map(n => n.missing_reason))) {
