@@ -17,6 +17,7 @@ Written by `go run ./tools/journal`.
 - [Data far larger than memory](decisions/deep.md)
 - [Deleting a file stalls the log](decisions/disk-tail.md)
 - [Getting dead data off the disk](decisions/disk-use.md)
+- [`recover` takes a leftover without a span's keys for no copy](decisions/empty-leftovers.md)
 - [Even includes requests](decisions/even-requests.md)
 - [A write applies exactly once](decisions/exactly-once.md)
 - [Keys expire by their range's own clock](decisions/expiry.md)
@@ -52,6 +53,7 @@ Written by `go run ./tools/journal`.
 - [Pipelining one key](decisions/pipelining.md)
 - [Placement: any three nodes, or few peers](decisions/placement.md)
 - [The planner](decisions/planner.md)
+- [A store that comes up empty in another's place is provisional](decisions/provisional-stores.md)
 - [Using etcd's Raft for 70,000 groups](decisions/raft-library.md)
 - [The Raft log](decisions/raft-log.md)
 - [What reads and applied writes cost in storage](decisions/read-and-apply-cost.md)
@@ -77,9 +79,11 @@ Written by `go run ./tools/journal`.
 - [Spaces, and writing behind](decisions/spaces.md)
 - [A write carries a time on its range's clock](decisions/stamps.md)
 - [What a write costs the event loop](decisions/thin-path.md)
+- [The status shows what was counted, and what has arrived](decisions/true-figures.md)
 - [Rolling upgrades](decisions/upgrades.md)
 - [Values: beside their keys, or separated](decisions/values.md)
 - [A replica that has lost its data waits](decisions/waiting-replicas.md)
+- [Crowded ranges count against health, and zones' names are checked](decisions/zones-in-the-status.md)
 
 ## Measurements
 - [The other runs, once nodes work in rounds](measurements/after-rounds.md)
@@ -138,7 +142,6 @@ Written by `go run ./tools/journal`.
 - [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
 - [A slow node keeps its leaders while its peers are busy](bugs/slow-node-among-busy-ones.md)
 - [A sound store can be set aside behind a leader that runs 0.1.0](bugs/sound-store-behind-an-old-leader.md)
-- [`split` can stay with a node that is cut off, and fail after a minute](bugs/split-stays-with-a-cut-off-node.md)
 - [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
@@ -422,6 +425,7 @@ Written by `go run ./tools/journal`.
 - [A log that spares quiet ranges grows far past its limit](bugs/spared-log-passes-its-limit.md)
 - [A read-only client can make every later backup unrestorable](bugs/split-at-a-scan-bound.md)
 - [A split forgot what had been written to an empty range](bugs/split-forgets-size.md)
+- [`split` can stay with a node that is cut off, and fail after a minute](bugs/split-stays-with-a-cut-off-node.md)
 - [`split` waits 4 s for a new planner](bugs/split-waits-for-the-planner.md)
 - [A witness that has crashed does not guard the log with the lost writes](bugs/stale-descriptor-leaves-a-log-unguarded.md)
 - [With two stalled disks, writes ended as unknown long after the majority was lost](bugs/stalled-majority-holds-a-write.md)
