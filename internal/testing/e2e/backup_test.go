@@ -185,7 +185,7 @@ func (c cluster) count() map[string]*counter {
 
 //gate:race
 func TestBackupUnderLoadAndFaults(t *testing.T) {
-	needsCores(t, 2)
+	needsCores(t, 4)
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{Nodes: 4}))
 	want := c.fill(2000, 1000)
@@ -436,7 +436,7 @@ func TestRestoreKeepsRemainingTimesToLive(t *testing.T) {
 
 //gate:race
 func TestBackupDuringAnUpgrade(t *testing.T) {
-	needsCores(t, 2)
+	needsCores(t, 4)
 	u := startUpgrade(t, 3)
 	dir := "file://" + t.TempDir()
 	u.run("put", "k", "v")

@@ -17,6 +17,8 @@ import (
 
 // TLS takes a handshake message of up to 256 KiB at any time, also from a connection that has authenticated,
 // and keeps it until it is whole.
+//
+//gate:disk
 func TestUnfinishedTLSMessagesStayWithinMemory(t *testing.T) {
 	needsCores(t, 4)
 	s := besiege(t, 512, 8192, 150<<10)

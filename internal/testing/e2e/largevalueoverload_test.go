@@ -31,6 +31,8 @@ var (
 
 // A hundred clients, each with 8 puts of the largest value open, are a plain bulk load. There is no fault.
 // A cluster that collapses serves a few hundredths of its best rate.
+//
+//gate:disk
 func TestAnOverloadOfLargeValuesCausesNoCollapse(t *testing.T) {
 	needsCores(t, 4)
 	if peak, rate := overloadWithLargeValues(t); rate < peak/10 {
@@ -103,6 +105,8 @@ func overloadWithLargeValues(t *testing.T) (peak, rate float64) {
 }
 
 // The same load through the Redis port, whose commands have only 2.5 s.
+//
+//gate:disk
 func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
 	needsCores(t, 4)
 	if knownbug.Expect(t, "overload-ends-redis-writes-unknown", "were neither served nor refused") {
@@ -134,6 +138,8 @@ func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
 
 // Beside 800 writers of large values, a light client keeps one small write open in each range. None may be silent for 5 s.
 // Whether one is depends on the machine's speed, so a pass on many cores does not show that the bug is fixed. Try it on four.
+//
+//gate:disk
 func TestLargeWritersLeaveEveryRangeToALightClient(t *testing.T) {
 	needsCores(t, 4)
 	if knownbug.ExpectOnAnyMachine(t, "large-writers-starve-a-light-client", "took no small write for", 2*time.Minute) {

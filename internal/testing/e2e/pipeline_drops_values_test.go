@@ -65,6 +65,8 @@ func pipelineErrors(t *testing.T, n *localcluster.Node, format string) map[strin
 }
 
 // A GETDEL whose reply is thrown away has destroyed its value.
+//
+//gate:disk
 func TestAPipelineOfGetDelReturnsEveryValue(t *testing.T) {
 	needsCores(t, 4)
 	c := startWithLongValues(t)
@@ -78,6 +80,8 @@ func TestAPipelineOfGetDelReturnsEveryValue(t *testing.T) {
 }
 
 // "A deep pipeline is read more slowly, and is never refused for its depth."
+//
+//gate:disk
 func TestAPipelineOfWritesAndReadsOfLongValuesIsNotRefused(t *testing.T) {
 	needsCores(t, 4)
 	c := startWithLongValues(t)
@@ -89,6 +93,8 @@ func TestAPipelineOfWritesAndReadsOfLongValuesIsNotRefused(t *testing.T) {
 }
 
 // The values are several times what a node of this size has for its clients.
+//
+//gate:disk
 func TestASmallNodeDestroysNoValueThatItCannotReturn(t *testing.T) {
 	needsCores(t, 4)
 	c := start(t, localcluster.Options{Nodes: 1, Flags: []string{"--memory", "256MiB"}})

@@ -23,6 +23,8 @@ var (
 // Only a command that starts a key queue waits for credit, but those that follow it use the credit up. So
 // connections whose key queues never run empty keep the node's Redis port to themselves. The busy client
 // here is well behaved: it reads every reply.
+//
+//gate:disk
 func TestHotRedisPipelinesStarveNoOtherClient(t *testing.T) {
 	needsCores(t, 4)
 	s := besiege(t, 512, 4096, 16)

@@ -19,6 +19,8 @@ import (
 // An EXPIRE takes 50 bytes in the log, and has every replica write its key's whole value again. Here
 // some Redis clients send pipelines of them for a few seconds, and hang up. "A range with a majority
 // answers within 5 s", and "overload costs time, or a refusal that is safe to retry".
+//
+//gate:disk
 func TestARangeAnswersAfterPipelinesOfExpireOnLongValues(t *testing.T) {
 	needsCores(t, 4)
 	const keys, connections, depth, loadFor = 50, 12, 1000, 8 * time.Second

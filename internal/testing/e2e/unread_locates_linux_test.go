@@ -16,6 +16,8 @@ var (
 )
 
 // The answer to a Locate is forecast at 256 bytes a route, while a route's keys may have 8 KiB.
+//
+//gate:disk
 func TestUnreadLocatesStayWithinMemory(t *testing.T) {
 	needsCores(t, 4)
 	s := besiege(t, 512, 4096, 16)

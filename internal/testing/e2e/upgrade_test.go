@@ -76,7 +76,7 @@ func (u upgrade) exitsWith(n *localcluster.Node, advice string) {
 
 //gate:race
 func TestAnUpgradeUnderLoadCanGoBackUntilItIsFinished(t *testing.T) {
-	needsCores(t, 2)
+	needsCores(t, 4)
 	u := startUpgrade(t, 3)
 	l, first := u.load(), u.Node(0)
 	u.prints("already at version "+version.Previous.String(), "upgrade", "finish")
