@@ -1,8 +1,6 @@
 # A disk restored from a copy of its blocks votes, if no witness can be reached
 
-Status: open.
-
-**Open. No fix is possible.**
+**Fixed.** [Every start is in doubt](../decisions/every-start-is-in-doubt.md) unless a token in memory shows that only the process restarted, and [range IDs are hashes](../decisions/range-ids.md). The proof below stands, but it shows only that one of two promises must give: the range now waits in both runs. `TestForgetfulVoterFromABlockSnapshot` passes. What follows is the entry as it was.
 
 **How it showed.** C is down. B's blocks are copied, as LVM or a cloud's snapshot does. A and B confirm a write, A stops, and the copy is put back. B and C then serve the old value.
 

@@ -1,8 +1,6 @@
 # A copied directory waits for the operator if another voter's last entry has rotted
 
-Status: open.
-
-**Open.**
+**Closed: it is right to wait.** The entry may be a confirmed write, which only an operator may give up, with `drover trust`. It holds [after any reboot](../decisions/every-start-is-in-doubt.md), and the manual says so. `TestACopyBesideARottenEntryWaitsAlthoughAllVotersAreUp` demands it. What follows is the entry as it was.
 
 **How it showed.** `TestCopies` left a range without a leader in 6 seeds of 2,000, although all its nodes were up. Its operator [now vouches for a copy](../measurements/test-changes.md) once it has waited a minute for such an entry, so it no longer shows that.
 It takes two things at once: one voter starts from a copy of its directory, and the longest log is that of another, which has lost an entry that no one else has.

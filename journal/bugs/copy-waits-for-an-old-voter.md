@@ -1,8 +1,6 @@
 # A copied directory can wait for a voter that runs 0.1.0
 
-Status: open.
-
-**Open. No fix is possible.**
+**Closed.** No node of 0.1.0 runs beside this version, and every other answers a replica in doubt. What follows is the entry as it was.
 
 **How it showed.** It is what [a fix](copies-wait-during-an-upgrade.md) left, as its author found by reading. A range needs a copied directory to elect a leader, and another of its voters runs 0.1.0, and has no data or takes itself for a learner.
 

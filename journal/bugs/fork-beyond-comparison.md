@@ -1,8 +1,8 @@
 # A fork goes unnoticed if what would show it is gone
 
-Status: open.
+**Closed.** [An old disk does not vote](../decisions/every-start-is-in-doubt.md), so no fork is made, unless an operator trusts one or a machine is put back with its memory. Both are stated assumptions. The comparing of boots between witnesses, and its test, are deleted. What follows is the entry as it was.
 
-**Open.** It begins with [a copy of blocks that has voted](copy-of-blocks-votes.md), and is what [three](fork-goes-unnoticed.md) [earlier](fork-outlasts-its-evidence.md) [fixes](boots-are-told-too-late.md) left.
+It begins with [a copy of blocks that has voted](copy-of-blocks-votes.md), and is what [three](fork-goes-unnoticed.md) [earlier](fork-outlasts-its-evidence.md) [fixes](boots-are-told-too-late.md) left.
 
 **How it showed.** The authors of those fixes found it by reading. No run has shown it. The copy is down when the witness returns, and one of these holds:
 1. Nobody has the boot that the witness saw any more, and the logs show nothing either.

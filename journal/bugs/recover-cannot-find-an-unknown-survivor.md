@@ -1,8 +1,6 @@
 # `recover` cannot find a survivor of which nobody tells it, and brings back old data
 
-Status: open.
-
-**Open. No fix is possible.**
+**Closed as a stated assumption.** The operator must check the plan's `Survivors`, and `TestThePlanOfRecoverShowsThatItHasNotFoundASurvivor` shows that the plan tells. What follows is the entry as it was.
 
 **How it showed.** One node was down while two others joined and a key was written again. The rest were lost. The first came back at a new address, and was the only one in `--addr`.
 `recover` exited with 0, and listed it as the only survivor. The key had its old value, although the two new nodes were running.

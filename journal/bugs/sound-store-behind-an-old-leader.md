@@ -1,8 +1,8 @@
 # A sound store can be set aside behind a leader that runs 0.1.0
 
-Status: open.
+**Fixed.** No log is guarded any more, since [an old disk does not vote](../decisions/every-start-is-in-doubt.md). A store is set aside only on proof of a fork. What follows is the entry as it was.
 
-**Open.** It begins with [a copy of blocks that has voted](copy-of-blocks-votes.md), during an upgrade. No write is lost, and the store's files are kept.
+It begins with [a copy of blocks that has voted](copy-of-blocks-votes.md), during an upgrade. No write is lost, and the store's files are kept.
 
 **How it showed.** A tester of [the fix that causes it](fork-outlasts-its-evidence.md) found it by reading, and a unit test shows it. No run has. A node finds that a peer has run from an old copy, and guards its logs of the ranges that they shared.
 One of those is led by 0.1.0, and can commit without this node. The replica does not follow. When a snapshot or its removal comes, the whole store is set aside, with the warning that writes may be lost, although the leader had all its entries.

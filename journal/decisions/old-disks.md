@@ -1,5 +1,7 @@
 # Old disks
 
+What no peer can catch is covered by [doubt](every-start-is-in-doubt.md).
+
 ## The problem
 A and B commit a write. B comes back from a backup, or empty, under its old name, and elects C, which lacks the write.
 Raft cannot see this: it assumes that a voter forgets nothing. An empty disk is easy, since it has no identity and

@@ -56,6 +56,9 @@ type Cluster interface {
 	// planner, takes as long as copying those ranges does, and may be repeated after any failure.
 	Recover(ctx context.Context, req RecoverRequest) (Recovery, error)
 
+	// Trust ends the doubt about a running node's disk. It needs no planner.
+	Trust(ctx context.Context, req TrustRequest) (Trusted, error)
+
 	// Upgrade asks each node for its version.
 	Upgrade(ctx context.Context) (Upgrade, error)
 	// FinishUpgrade raises the cluster's version to that of its nodes, and returns it. It is

@@ -147,6 +147,11 @@ func (c *Client) Drain(ctx context.Context, d DrainRequest) error {
 	return c.call(ctx, http.MethodPost, "drain", d, nil)
 }
 
+func (c *Client) Trust(ctx context.Context, req TrustRequest) (trusted Trusted, err error) {
+	err = c.call(ctx, http.MethodPost, "trust", req, &trusted)
+	return trusted, err
+}
+
 func (c *Client) Set(ctx context.Context, name, value string) error {
 	return c.call(ctx, http.MethodPost, "settings", Setting{Name: name, Value: value}, nil)
 }

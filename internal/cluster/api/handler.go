@@ -58,6 +58,7 @@ func Handler(c Cluster) http.Handler {
 	servePost(mux, "verify", func(ctx context.Context, _ struct{}) (Verification, error) { return c.Verify(ctx) })
 	servePost(mux, "split", func(ctx context.Context, r splitRequest) (SplitResult, error) { return c.Split(ctx, r.Keys) })
 	servePost(mux, "recover", c.Recover)
+	servePost(mux, "trust", c.Trust)
 	serveChange(mux, "move", c.Move)
 	serveChange(mux, "drain", c.Drain)
 	serveChange(mux, "moves/cancel", func(ctx context.Context, r cancelRequest) error { return c.CancelMove(ctx, r.Range) })

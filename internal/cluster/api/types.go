@@ -190,7 +190,7 @@ type Damage struct {
 	At    time.Time `json:"at"` // Of the latest finding, by the node's clock.
 	What  string    `json:"what"`
 
-	// Warning says that the node's directory is a copy, or that writes may have been lost to one, and what to do.
+	// Warning says that the node's disk is in doubt, or that writes may have been lost to an old one, and what to do.
 	Warning string `json:"warning,omitempty"`
 }
 

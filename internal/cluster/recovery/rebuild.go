@@ -265,7 +265,7 @@ func (b *builder) install(ctx context.Context, old *statemachine.State, span ran
 }
 
 // describe returns the descriptor of a rebuilt range. No lost store can have used its IDs: a user
-// range takes its own from this store, and the system range's replicas start far beyond all earlier ones.
+// range gets a new one, and the system range's replicas start far beyond all earlier ones.
 func (b *builder) describe(ctx context.Context, span ranges.Span) (*ranges.Descriptor, error) {
 	recovery := b.job.Bar.Recovery
 	id, replica := ranges.SystemRange, recovery.FirstSystemReplica()
@@ -274,11 +274,9 @@ func (b *builder) describe(ctx context.Context, span ranges.Span) (*ranges.Descr
 		err = cmp.Or(b.restartMembers(), b.restartRestore())
 	} else {
 		replica = 1
-		err = retry(ctx, b.env, shortCall, func() error {
-			return b.onLoopDuring(ctx, recovery, func(st *store.Store) (err error) {
-				id, err = st.NewRangeID()
-				return err
-			})
+		err = b.onLoopDuring(ctx, recovery, func(st *store.Store) error {
+			id = st.RebuiltID(recovery, span)
+			return nil
 		})
 	}
 	if err != nil {

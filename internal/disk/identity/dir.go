@@ -25,7 +25,6 @@ const (
 	lockFile      = "LOCK"
 	identityFile  = "identity.json"
 	sightingsFile = "sightings.json"
-	bootsFile     = "peer-boots.json"
 	storeDir      = "store"
 	asidePrefix   = "set-aside-"
 	trashDir      = "trash"
@@ -35,8 +34,6 @@ const (
 type Dir struct {
 	path string
 	lock *os.File
-
-	savedBoots map[ranges.NodeID]knownBoots // The latest of each store, when SaveSightings last wrote bootsFile.
 
 	mu sync.Mutex
 	id Identity // As on disk.
@@ -147,63 +144,29 @@ func (d *Dir) Part(name string) (string, error) {
 
 // LoadSightings returns what was last saved. Sightings outlast a retirement,
 // since they are about other stores, but not a change of cluster.
-func (d *Dir) LoadSightings() (Sightings, error) {
-	cluster := d.Identity().Cluster
-	seen, err := d.loadSightings(sightingsFile, cluster)
-	if err != nil {
-		return nil, err
-	}
-	earlier, err := d.loadSightings(bootsFile, cluster)
-	for node, s := range seen {
-		seen[node] = s.following(earlier[node].Before)
-	}
-	return seen, err
-}
+func (d *Dir) LoadSightings() (Sightings, error) { return d.loadSightings(d.Identity().Cluster) }
 
 // Sighted returns the stores of a cluster that this directory has seen, even if it has since lost its identity.
 func (d *Dir) Sighted(cluster wire.ClusterID) ([]ranges.NodeID, error) {
-	seen, err := d.loadSightings(sightingsFile, cluster)
+	seen, err := d.loadSightings(cluster)
 	if errors.Is(err, ErrDamaged) {
 		return nil, nil
 	}
 	return slices.Sorted(maps.Keys(seen)), err
 }
 
-func (d *Dir) loadSightings(name string, cluster wire.ClusterID) (Sightings, error) {
+func (d *Dir) loadSightings(cluster wire.ClusterID) (Sightings, error) {
 	var saved savedSightings
-	err := readFile(filepath.Join(d.path, name), &saved)
+	err := readFile(filepath.Join(d.path, sightingsFile), &saved)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && saved.Cluster != cluster) {
 		return nil, nil
 	}
 	return saved.Seen, err
 }
 
-// SaveSightings makes seen durable. Calls must not overlap. They come every second, so the
-// older boots have a file of their own, which is written only when there is another.
+// SaveSightings makes seen durable. Calls must not overlap.
 func (d *Dir) SaveSightings(seen Sightings) error {
-	recent, latest := Sightings{}, map[ranges.NodeID]knownBoots{}
-	for node, s := range seen {
-		recent[node] = s.keeping(recentBoots)
-		if len(s.Before) > recentBoots {
-			latest[node] = knownBoots{s.Before[0].Boot, s.Boot, len(s.Before)}
-		}
-	}
-	cluster := d.Identity().Cluster
-	err := writeFile(filepath.Join(d.path, sightingsFile), savedSightings{cluster, recent})
-	if err != nil || maps.Equal(latest, d.savedBoots) {
-		return err
-	}
-	if err := writeFile(filepath.Join(d.path, bootsFile), savedSightings{cluster, seen}); err != nil {
-		return err
-	}
-	d.savedBoots = latest
-	return nil
-}
-
-// knownBoots changes whenever a Sighting's boots do. At their limit, boots that fill a gap push out the first.
-type knownBoots struct {
-	first, latest wire.Boot
-	before        int
+	return writeFile(filepath.Join(d.path, sightingsFile), savedSightings{d.Identity().Cluster, seen})
 }
 
 type savedSightings struct {

@@ -12,7 +12,7 @@ import (
 
 const forkReport = "lost-writes"
 
-// A Fork tells the operator that a store of this directory held writes which its cluster has gone on without.
+// A Fork tells the operator that a store of this directory held, or had forgotten, writes which its cluster has gone on without.
 // It outlasts the store, until the operator deletes it.
 type Fork struct {
 	Node   ranges.NodeID `json:"node"`
@@ -20,7 +20,7 @@ type Fork struct {
 	Reason string        `json:"reason"`
 	Spans  []string      `json:"spans"`
 
-	// Unproven says that no leader has contradicted the store, which therefore goes on.
+	// Unproven says that no log has been found to differ. An old disk has voted, and that is all that is known.
 	Unproven bool `json:"unproven,omitempty"`
 }
 
@@ -31,15 +31,12 @@ func (d *Dir) ForkPath() string { return filepath.Join(d.path, forkReport+".json
 func (d *Dir) SaveFork(f Fork) error {
 	d.forkMu.Lock()
 	defer d.forkMu.Unlock()
-	earlier, found := d.Fork()
+	earlier, _ := d.Fork()
 	spans := slices.Clone(earlier.Spans)
 	for _, span := range f.Spans {
 		if !slices.Contains(earlier.Spans, span) {
 			spans = append(spans, span)
 		}
-	}
-	if found && f.Unproven && !earlier.Unproven {
-		f = earlier
 	}
 	f.Spans = spans
 	_, err := d.SaveReport(forkReport, f)

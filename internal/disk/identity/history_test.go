@@ -5,9 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A disk is what one copy of a store holds.
@@ -136,50 +133,6 @@ func FuzzDecodeHistory(f *testing.F) {
 	})
 }
 
-func TestTwoWitnessesFindAFork(t *testing.T) {
-	for name, c := range map[string]struct {
-		forgets, bootsToo, doubts, want bool
-	}{
-		"a crash":                        {},
-		"a copy of blocks":               {forgets: true, want: true},
-		"a copy that knows it":           {forgets: true, doubts: true},
-		"two copies that have booted":    {bootsToo: true, want: true},
-		"two, of which the one knows it": {bootsToo: true, doubts: true},
-	} {
-		a, b := NewWitness(nil), NewWitness(nil)
-		first := History{}.Begin(NewNonce(false))
-		ended, _ := first.EndedAt(100)
-		_ = errors.Join(a.Admit(1, first), b.Admit(1, ended.Begin(NewNonce(c.doubts))))
-		a.Observe(1, 1, 100)
-		if c.forgets {
-			a.Observe(1, 1, 101)
-		}
-		if c.bootsToo {
-			_ = a.Admit(1, ended.Begin(NewNonce(false)))
-		}
-		if one, other := a.All().Forks(b.All()), b.All().Forks(a.All()); (len(one) > 0) != c.want || !slices.Equal(one, other) {
-			t.Errorf("%s: they find %v and %v", name, one, other)
-		} else if a.All().Forgotten(b.All(), one) != c.want {
-			t.Errorf("%s: the first does not know whether what it saw has been forgotten", name)
-		}
-	}
-}
-
-func TestTwoWitnessesFindAForkAfterManyBoots(t *testing.T) {
-	a, b := NewWitness(nil), NewWitness(nil)
-	h := History{}.Begin(NewNonce(false))
-	_ = a.Admit(1, h)
-	a.Observe(1, 1, 101)
-	for range 5 {
-		h, _ = h.EndedAt(100)
-		h = h.Begin(NewNonce(false))
-		_ = b.Admit(1, h)
-	}
-	if len(a.All().Forks(b.All())) == 0 {
-		t.Error("they find no fork")
-	}
-}
-
 func TestACopyJudgesASightingThatItsPeersAreNoLongerSent(t *testing.T) {
 	w, d := NewWitness(nil), new(disk)
 	d.boot(t, w)
@@ -190,131 +143,5 @@ func TestACopyJudgesASightingThatItsPeersAreNoLongerSent(t *testing.T) {
 	}
 	if _, err := DecodeHistory(backup.history.Append(nil)); err != nil || !errors.Is(backup.history.Explain(w.Seen(1)), ErrOutdated) {
 		t.Errorf("the copy has worn the evidence away, or cannot be heard: %v", err)
-	}
-}
-
-// The second witness admits the copy at each of its boots, and restarts as often.
-func TestAWitnessKeepsMoreBootsThanAHandshakeTells(t *testing.T) {
-	dir, err := Open(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer dir.Close()
-	a, b := NewWitness(nil), NewWitness(nil)
-	h := History{}.Begin(NewNonce(false))
-	_ = a.Admit(1, h)
-	sound := a.All()
-	a.Observe(1, 1, 101)
-	for range maxBoots + 2*recentBoots {
-		h, _ = h.EndedAt(100)
-		h = h.Begin(NewNonce(false))
-		told, _ := DecodeHistory(h.Append(nil))
-		admitted := b.Admit(1, told)
-		saved := dir.SaveSightings(b.All())
-		seen, loaded := dir.LoadSightings()
-		if err := errors.Join(admitted, saved, loaded); err != nil {
-			t.Fatal(err)
-		}
-		b = NewWitness(seen)
-	}
-	if found, imagined := a.All().Forks(b.All()), sound.Forks(b.All()); len(found) != 1 || len(imagined) != 0 {
-		t.Errorf("they find %v, and %v if nothing was forgotten", found, imagined)
-	}
-	if often, _ := dir.loadSightings(sightingsFile, dir.Identity().Cluster); len(often[1].Before) > recentBoots {
-		t.Errorf("%d boots are written every second", len(often[1].Before))
-	}
-}
-
-// No peer admits the copy until it has booted more often than a handshake tells.
-func TestTwoWitnessesFindAForkAfterManyUnseenBoots(t *testing.T) {
-	for _, wholeComesFirst := range []bool{false, true} {
-		dir, err := Open(t.TempDir())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer dir.Close()
-		a, b := NewWitness(nil), NewWitness(nil)
-		h := History{}.Begin(NewNonce(false))
-		_ = a.Admit(1, h)
-		sound := a.All()
-		a.Observe(1, 1, 101)
-		for range 2 * maxBoots {
-			h, _ = h.EndedAt(100)
-			h = h.Begin(NewNonce(false))
-		}
-		first, _ := DecodeHistory(h.Append(nil))
-		second, _ := DecodeHistory(h.Whole())
-		if wholeComesFirst {
-			first, second = second, first
-		}
-		err = errors.Join(b.Admit(1, first), dir.SaveSightings(b.All()))
-		b.Observe(1, h.Latest().Boot, 7)
-		err = errors.Join(err, b.Admit(1, second), dir.SaveSightings(b.All()))
-		seen, loaded := dir.LoadSightings()
-		if err := errors.Join(err, loaded); err != nil {
-			t.Fatal(err)
-		}
-		if found, imagined := a.All().Forks(seen), sound.Forks(seen); len(found) != 1 || len(imagined) != 0 || seen[1].Synced != 7 {
-			t.Errorf("they find %v, and %v if nothing was forgotten; the second has seen it at %d", found, imagined, seen[1].Synced)
-		}
-	}
-}
-
-// The witness has as many boots as it may keep, so that filling a gap does not change their number.
-func TestBootsThatFillAGapAreSavedAtTheLimit(t *testing.T) {
-	dir, err := Open(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer dir.Close()
-	h := make(History, keptBoots)
-	for i := range h {
-		h[i] = BootRecord{Boot: wire.Boot(i + 1), Nonce: NewNonce(false), End: 100}
-	}
-	b := NewWitness(Sightings{2: {}, 3: {}, 4: {}, 5: {}})
-	forgotten := h[len(h)-2*maxBoots]
-	for _, told := range []History{h[:len(h)-3*maxBoots], h[len(h)-maxBoots:], h} {
-		if err := errors.Join(b.Admit(1, told), dir.SaveSightings(b.All())); err != nil {
-			t.Fatal(err)
-		}
-	}
-	seen, err := dir.LoadSightings()
-	if away := (Sightings{1: {Boot: forgotten.Boot, Nonce: forgotten.Nonce, Synced: 101}}); err != nil || len(away.Forks(seen)) != 1 {
-		t.Errorf("they find no fork: %v", err)
-	}
-}
-
-func TestWitnessesKnowWhenTheyCannotJudge(t *testing.T) {
-	away := Sightings{1: {Boot: 2}}
-	for name, c := range map[string]struct {
-		seen Sighting
-		want int
-	}{
-		"never seen":              {},
-		"the same boot":           {seen: Sighting{Boot: 2}},
-		"that boot is remembered": {seen: Sighting{Boot: 4, Before: []BootRecord{{Boot: 2}, {Boot: 3}}}},
-		"it is not":               {seen: Sighting{Boot: 4, Before: []BootRecord{{Boot: 3}}}, want: 1},
-		"noted by 0.1.0":          {seen: Sighting{Boot: 3}, want: 1},
-	} {
-		other := Sightings{1: c.seen}
-		if one, two := away.Unjudged(other), other.Unjudged(away); len(one) != c.want || len(two) != c.want {
-			t.Errorf("%s: they cannot judge %v and %v", name, one, two)
-		}
-	}
-}
-
-// The only other witness runs 0.1.0, which keeps a store's latest boot and none before.
-func TestAForkIsFoundBesideAWitnessOfTheFirstVersion(t *testing.T) {
-	if knownbug.Expect(t, "fork-beyond-comparison", "they find no fork") {
-		return
-	}
-	a, b := NewWitness(nil), NewWitness(nil)
-	h := History{}.Begin(NewNonce(false))
-	_ = a.Admit(1, h)
-	a.Observe(1, 1, 101)
-	h, _ = h.EndedAt(100)
-	_ = b.Admit(1, h.Begin(NewNonce(false)))
-	if len(a.All().Forks(Sightings{1: b.Seen(1)})) == 0 {
-		t.Error("they find no fork")
 	}
 }

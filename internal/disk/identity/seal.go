@@ -1,51 +1,33 @@
 package identity
 
 import (
-	"errors"
-	"io/fs"
-	"os"
+	"fmt"
 	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
-// trustFile is what an operator creates to say that a copied directory may vote.
-const trustFile = "trust-copy"
-
-// A Seal describes a directory in terms that a crash keeps, and that no copy of its files can:
-// inode numbers, and the times that only the kernel sets. It is empty where the system does not tell.
-type Seal string
-
-// CheckSeal durably puts the store in doubt if its files have been copied or put back since it last
-// booted. written is a file that every sync of the store writes, and must not have been written since.
-func (d *Dir) CheckSeal(written string) error {
-	// An operator's word counts only for the boot during which it is given, and not for copies of that file.
-	if _, err := d.TakeTrust(); err != nil {
-		return err
+// Seal describes the lock file, which nothing ever writes, in terms that a reboot keeps and a copy of files does not.
+// It matters only to a node that is alone, which has nobody to end a doubt, and so is excused from it after a reboot.
+func (d *Dir) Seal() string {
+	var lock unix.Stat_t
+	if unix.Fstat(int(d.lock.Fd()), &lock) != nil {
+		return ""
 	}
-	if d.Identity().Doubted || !d.isCopy(written) {
-		return nil
-	}
-	return d.Update(func(id *Identity) { id.Doubted = true })
+	return fmt.Sprintf("%d %d %d ", lock.Ino, lock.Ctim.Sec, lock.Ctim.Nsec)
 }
 
-func (d *Dir) isCopy(written string) bool {
+// IsCopy reports whether the files show that they have been copied or put back since the latest boot. mark is a file
+// of the store that every sync writes. That sets both its times, and a tool that restores it sets one back.
+func (d *Dir) IsCopy(mark string) bool {
+	var file unix.Stat_t
+	if unix.Stat(filepath.Join(d.path, storeDir, mark), &file) == nil && file.Mtim != file.Ctim {
+		return true
+	}
 	id := d.Identity()
-	if id.Seal != "" || len(id.History) == 0 {
-		return id.Seal != "" && id.Seal != d.ReadSeal(written)
+	if id.OldSeal != "" {
+		return !strings.HasPrefix(id.OldSeal, d.Seal())
 	}
-	// Version 0.1.0 made no seal. A guess is not held against a store that has never had a peer, since only an operator could end its doubt.
-	surely, probably := d.looksCopied(written)
-	peers, err := d.LoadSightings()
-	return surely || probably && (len(peers) > 0 || err != nil)
-}
-
-// TrustPath returns the file that TakeTrust looks for.
-func (d *Dir) TrustPath() string { return filepath.Join(d.path, trustFile) }
-
-// TakeTrust reports whether an operator has vouched for the directory since the last call.
-func (d *Dir) TakeTrust() (bool, error) {
-	err := os.Remove(d.TrustPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
+	return id.Seal != "" && id.Seal != d.Seal()
 }

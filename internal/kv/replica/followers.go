@@ -163,7 +163,7 @@ func (r *Replica) sendRaftHeartbeat(f *follower) {
 	}
 }
 
-// reassure sends a Raft heartbeat to a follower that doubts that it has a leader.
+// reassure sends a Raft heartbeat to a follower that is not sure that it has a leader.
 func (r *Replica) reassure(id ranges.ReplicaID) {
 	if f := r.lead.follower(id); f != nil {
 		r.sendRaftHeartbeat(f)

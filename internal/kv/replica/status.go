@@ -9,7 +9,7 @@ type Status struct {
 	Term            ranges.Term
 	Commit, Applied ranges.Index
 	Hold            ranges.Index // Entries after this are kept for other replicas.
-	InDoubt         bool         // It is a copy that has yet to catch up.
+	InDoubt         bool         // Its disk may be an old one, and it has yet to catch up.
 }
 
 // Status returns the replica's status, and changes nothing.

@@ -66,11 +66,6 @@ func (all Openings) Conflict(others Openings, through ranges.Index) (_ ranges.Te
 	return 0, false
 }
 
-// Reach reports whether these go back to the entry at index, or as far as any do.
-func (all Openings) Reach(index ranges.Index) bool {
-	return len(all) == KeptOpenings || len(all) > 0 && all[0].First <= max(index, BirthIndex+1)
-}
-
 // Deny reports whether these, of a state that has applied so far, show that its entry at index is not of that term.
 func (all Openings) Deny(applied, index ranges.Index, term ranges.Term) bool {
 	var at ranges.Term // Of the last entry that it has through index, or zero if that is forgotten.
@@ -82,30 +77,6 @@ func (all Openings) Deny(applied, index ranges.Index, term ranges.Term) bool {
 		}
 	}
 	return at > term || at != 0 && at < term && index <= applied
-}
-
-// Cover reports whether these, of a state that has applied so far, show that it has all of another log. That ends at last in term.
-func (all Openings) Cover(applied ranges.Index, others Openings, last ranges.Index, term ranges.Term) bool {
-	if _, found := all.Conflict(others, last); found {
-		return false
-	}
-	i := slices.IndexFunc(all, func(o Opening) bool { return o.Term == term })
-	if i < 0 || last > applied || i+1 < len(all) && all[i+1].First <= last {
-		return false
-	}
-	// Two leaders of one term may both have written only empty entries. Then the term before must tell.
-	for j := len(others) - 1; i >= 0 && j >= 0; i, j = i-1, j-1 {
-		a, b := all[i], others[j]
-		n := min(OpeningEntries, last+1-b.First)
-		if a.Term != b.Term || a.First != b.First || ranges.Index(min(a.count, b.count)) < n {
-			return false
-		}
-		if b.First == BirthIndex+1 || slices.Max(b.sums[:n]) != 0 {
-			return true
-		}
-		last = b.First - 1
-	}
-	return false
 }
 
 // Append appends their encoding to b.

@@ -46,39 +46,6 @@ func TestEqualReplicasHashAlikeWhateverTheyHaveNoted(t *testing.T) {
 	}
 }
 
-func TestOpeningsShowWhetherAStateHasAnotherLog(t *testing.T) {
-	// Each entry is a digit for its term, or a letter for a write in the term before it.
-	apply := func(log string) *State {
-		s := &State{Applied: BirthIndex, AppliedTerm: 1}
-		for _, c := range []byte(log) {
-			term, data := s.AppliedTerm, []byte{c}
-			if c <= '9' {
-				term, data = ranges.Term(c-'0'), nil
-			}
-			s.NoteOpening(s.Applied+1, term, data)
-			s.Applied, s.AppliedTerm = s.Applied+1, term
-		}
-		return s
-	}
-	for _, c := range []struct {
-		state, log string
-		want       bool
-	}{
-		{"2abcdefghijk5", "2abcdefghijk", true},
-		{"2abcdefghij5x", "2abcdefghijk", false},
-		{"2abcdefghij", "2abcdefghijk", false},
-		{"2a4b", "2a4", true},
-		{"2a4b", "2a3", false},
-		{"2a34b", "2ab4", false}, // Term 4 begins alike in both.
-		{"2ab4b", "2a34", false},
-	} {
-		s, other := apply(c.state), apply(c.log)
-		if got := s.Openings().Cover(s.Applied, other.Openings(), other.Applied, other.AppliedTerm); got != c.want {
-			t.Errorf("whether %s has %s: got %v", c.state, c.log, got)
-		}
-	}
-}
-
 func TestOpeningsDenyOnlyAnEntryThatTheirLogCannotHave(t *testing.T) {
 	const applied = 29
 	all := Openings{{Term: 3, First: 10}, {Term: 6, First: 20}}

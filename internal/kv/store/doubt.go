@@ -11,8 +11,8 @@ import (
 )
 
 // EndDoubt ends Config.Doubted if every replica has all that it has ever acknowledged, and reports whether it has ended.
-// A waiting replica or a leftover may yet become a replica that has not. So may one that the original gained
-// after the copy was made, and therefore latest must have each range of which this node is a voter.
+// A waiting replica or a leftover may yet become a replica that has not. So may one that the store gained
+// after the moment that an old disk is from, and therefore latest must have each range of which this node is a voter.
 func (s *Store) EndDoubt(latest ...*ranges.Descriptor) bool {
 	doubted := len(s.waiting.byRange) > 0 || len(s.leftovers.all) > 0 || slices.ContainsFunc(latest, s.lacksVoter)
 	s.each(func(r *replica.Replica) { doubted = doubted || r.Doubted() })
@@ -28,6 +28,22 @@ func (s *Store) lacksVoter(desc *ranges.Descriptor) bool {
 	}
 	r := s.replicas[desc.ID]
 	return r == nil || r.ID() != self.ID
+}
+
+// A DoubtedVoter is a voter of this store that does not count, since its disk is in doubt.
+type DoubtedVoter struct {
+	Desc   *ranges.Descriptor
+	Silent []ranges.NodeID // The other voters that have yet to answer it.
+}
+
+// DoubtedVoters lists them, the system range first and then by key.
+func (s *Store) DoubtedVoters() (all []DoubtedVoter) {
+	s.each(func(r *replica.Replica) {
+		if silent, waits := r.Awaits(); waits {
+			all = append(all, DoubtedVoter{r.Desc(), silent})
+		}
+	})
+	return all
 }
 
 // Trust ends Config.Doubted at once.
@@ -88,40 +104,11 @@ func (s *Store) mayMend(w *waitingReplica) bool {
 	return g.Lost() != 0 && g.BytesAfter(g.Lost()) <= maxTailBytes && !s.receiving[g.ID()] && !s.awaitsSplitReplay(g.ID()) && s.histories.pending[g.ID()] == nil
 }
 
-// Suspect adds to Config.Suspects, and reports whether that was news.
-func (s *Store) Suspect(node ranges.NodeID) bool {
-	if slices.Contains(s.node.Suspects, node) {
-		return false
-	}
-	s.node.Suspects = append(s.node.Suspects, node)
-	s.each((*replica.Replica).Guard)
-	return true
-}
-
-// CannotJudge adds to Config.Unjudged.
-func (s *Store) CannotJudge(node ranges.NodeID) {
-	if !slices.Contains(s.node.Unjudged, node) {
-		s.node.Unjudged = append(s.node.Unjudged, node)
-		s.each((*replica.Replica).Compare)
-	}
-}
-
-// Suspected reports whether the store has shared a range with one of Config.Suspects. That is not
-// known while replicas replay their logs.
-func (s *Store) Suspected() (suspected, known bool) {
-	known = true
-	s.each(func(r *replica.Replica) { suspected, known = suspected || r.Suspected(), known && !r.Replaying() })
-	return suspected, known
-}
-
-// SuspectSpans returns the keys that may have lost writes, once the store has stopped with replica.ErrForked. If it
-// does not know which node forgot them, those are all of its own.
-func (s *Store) SuspectSpans() ranges.Spans {
+// Spans returns the keys of the store's replicas. Any of them may have lost writes, once it has stopped with replica.ErrForked.
+func (s *Store) Spans() ranges.Spans {
 	var spans []ranges.Span
 	for _, r := range s.byStart.Values() {
-		if len(s.node.Suspects) == 0 || r.Suspected() {
-			spans = append(spans, r.Desc().Span)
-		}
+		spans = append(spans, r.Desc().Span)
 	}
 	return ranges.Union(spans...)
 }

@@ -80,10 +80,6 @@ func (s *Store) remove(proof *ranges.Descriptor, id ranges.ReplicaID) {
 	if r := s.replicas[rangeID]; r == nil {
 		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
 	} else if r.ID() <= id && r.Alive() {
-		awaits := r.AwaitsRemoval(proof)
-		if awaits {
-			return
-		}
 		s.cleanup.proofs[rangeID] = proof
 		r.Remove()
 	}
@@ -109,8 +105,7 @@ func (s *Store) retireRemoved() {
 			return true // A snapshot for a later replica has replaced it.
 		}
 		proof := cmp.Or(s.cleanup.proofs[r.Range()], r.Desc())
-		awaits := r.AwaitsOpenings(proof)
-		if awaits || !r.Retirable() || s.awaitsFlush(r, proof) || s.awaitsHistory(r.Range()) {
+		if !r.Retirable() || s.awaitsFlush(r, proof) || s.awaitsHistory(r.Range()) {
 			return false
 		}
 		delete(s.cleanup.proofs, r.Range())

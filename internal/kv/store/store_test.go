@@ -64,9 +64,6 @@ func (*lone) Spread(tasks, _ int, do func(int)) {
 	}
 }
 
-// NewRangeIDs is good for one split.
-func (*lone) NewRangeIDs(int) (ranges.RangeID, bool) { return ranges.FirstRange + 1, true }
-
 func (l *lone) Run(_ Job, work func() error, done func()) {
 	l.jobs = append(l.jobs, func() { l.must(work()); l.afterWork(); done() })
 }

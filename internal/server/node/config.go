@@ -17,10 +17,11 @@ const minMemory = 128 << 20
 
 // Config is a node's flags.
 type Config struct {
-	Dir    string
-	Listen string // For nodes, native clients and the command line.
-	RESP   string // For Redis clients; empty for none.
-	HTTP   string // Empty for none.
+	Dir      string
+	TokenDir string // Empty for the usual places. See identity.OpenTokenDir.
+	Listen   string // For nodes, native clients and the command line.
+	RESP     string // For Redis clients; empty for none.
+	HTTP     string // Empty for none.
 
 	Advertise string   // How others reach Listen; empty if that is how.
 	Join      []string // Other nodes' advertised addresses. May include this one's.

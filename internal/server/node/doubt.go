@@ -1,141 +1,121 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/identity"
-	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// doubtInterval is the time between two looks at the replicas of a copied directory.
-const doubtInterval = 200 * time.Millisecond
+// doubtInterval is the time between two looks at the replicas of a store that is in doubt.
+const doubtInterval = 100 * time.Millisecond
 
-// sealedFile returns the file that every sync of the log writes.
-func (inc *incarnation) sealedFile() string {
-	return filepath.Join(inc.dir.PartPath(logPart), raftlog.MarkName)
+// errInDoubt fails only /readyz, so that a rolling restart does not stop the next node before this one counts.
+var errInDoubt = errors.New("this node does not vote yet: it is asking the others whether its disk is up to date")
+
+// An openDoubt is what was last seen of a doubt that has not ended.
+type openDoubt struct {
+	voters []store.DoubtedVoter
+	stuck  bool // Their number has not fallen for health.Limit. Until then the doubt is expected to end by itself.
 }
 
-// awaitTrust ends the doubt of a copied directory, once its replicas have caught up or an operator vouches for it.
-func (h *storeHost) awaitTrust(ctx context.Context) {
-	if !h.id.Doubted {
-		return
+// watchDoubt ends the store's doubt once its replicas have caught up.
+func (h *storeHost) watchDoubt(ctx context.Context) {
+	type look struct {
+		ended  bool
+		voters []store.DoubtedVoter
 	}
-	h.cfg.Log.Warn(h.doubtWarning())
-	h.doubted.Store(true)
-	defer h.doubted.Store(false)
-	for trusted := false; clock.Sleep(ctx, doubtInterval); {
-		if taken, _ := h.dir.TakeTrust(); taken { // After an error the file is still there.
-			h.cfg.Log.Warn("an operator has vouched for this copy of the directory")
-			h.Do((*store.Store).Trust)
-			trusted = true
-		}
+	began := time.Now()
+	movedAt, pause := began, doubtInterval
+	for h.doubt.Load() != nil && clock.Sleep(ctx, pause) {
+		before := h.doubt.Load()
 		here, all := h.control.RangesHere()
-		if !all && !trusted {
+		seen, answered := ask(h, health.Limit, func(s *store.Store) look { return look{all && s.EndDoubt(here...), s.DoubtedVoters()} })
+		if seen.ended {
+			h.cfg.Log.Info("the doubt about this node's disk has ended", "after", time.Since(began).Round(time.Millisecond))
+			_ = h.endDoubt(false) // The node stops if it fails.
+		}
+		if seen.ended || !answered || before == nil {
 			continue
 		}
-		if ended, _ := ask(h, health.Limit, func(s *store.Store) bool { return s.EndDoubt(here...) }); ended {
-			if err := h.dir.Update(func(id *identity.Identity) { id.Doubted = false }); err != nil {
-				h.fail(err)
+		if !before.stuck && len(seen.voters) < len(before.voters) {
+			movedAt = time.Now()
+		}
+		now := &openDoubt{seen.voters, time.Since(movedAt) > health.Limit}
+		if now.stuck && !before.stuck && len(now.voters) > 0 {
+			h.cfg.Log.Warn(now.warning(h.id.Node))
+		}
+		if now.stuck {
+			pause = lookInterval // Each look visits all replicas.
+		}
+		h.doubt.CompareAndSwap(before, now)
+	}
+}
+
+func (h *storeHost) endDoubt(vouched bool) error {
+	err := h.dir.Update(func(id *identity.Identity) { id.Doubted, id.Vouched = false, id.Vouched || vouched })
+	if err != nil {
+		h.fail(err)
+	}
+	h.doubt.Store(nil)
+	return err
+}
+
+// Trust implements control.Host. The operator's word counts only for this doubt, and is not kept for another.
+func (h *storeHost) Trust() (api.Trusted, error) {
+	result := api.Trusted{Node: h.id.Node, Doubted: h.doubt.Load() != nil, Ranges: []api.WaitedRange{}}
+	if !result.Doubted {
+		return result, nil
+	}
+	voters, answered := ask(h, health.Limit, func(s *store.Store) []store.DoubtedVoter {
+		defer s.Trust()
+		return s.DoubtedVoters()
+	})
+	if !answered {
+		return result, errLoopStuck
+	}
+	for _, v := range voters {
+		result.Ranges = append(result.Ranges, api.WaitedRange{ID: v.Desc.ID, Start: api.Key(v.Desc.Span.Start), End: api.Key(v.Desc.Span.End), For: v.Silent})
+	}
+	h.cfg.Log.Warn("an operator has vouched for this node's disk", "ranges_that_waited", len(voters))
+	return result, h.endDoubt(true)
+}
+
+// warning says which ranges wait, for whom, and what the operator can do.
+func (d *openDoubt) warning(self ranges.NodeID) string {
+	var waiting, silent []string
+	for _, v := range d.voters {
+		waiting = append(waiting, v.Desc.ID.String())
+		for _, node := range v.Silent {
+			if !slices.Contains(silent, node.String()) {
+				silent = append(silent, node.String())
 			}
-			h.cfg.Log.Info("the copied directory votes as usual again")
-			return
 		}
 	}
+	slices.Sort(silent)
+	text := fmt.Sprintf("its disk is in doubt, since it may be an old one, so it does not vote in %s. ", nameFirst(waiting, 3, "ranges"))
+	if len(silent) > 0 {
+		text += fmt.Sprintf("They wait for an answer from %s: start what is down. If that is gone for good", nameFirst(silent, 8, "nodes"))
+	} else {
+		text += "No voter's answer is missing. If they stay unavailable"
+	}
+	return text + fmt.Sprintf(", run `drover trust %v`. That loses nothing, unless the disk was put back from a copy or a snapshot", self)
 }
 
-func (inc *incarnation) doubtWarning() string {
-	return "its directory is a copy, which may lack writes, so it counts toward a range's majority only once all other nodes of that range have answered. " +
-		"Start them. If there is none, or one is gone for good, or a range waits although all are up, create the file " + inc.dir.TrustPath() + " on this node; writes that were confirmed after the copy was made may then be lost"
-}
-
-// noteFork records for the operator what a store that ended in cause may hold, and the cluster lack.
-// Only the loop's goroutine may call it.
-func (h *storeHost) noteFork(cause error) {
-	if errors.Is(cause, replica.ErrForked) {
-		h.saveFork(identity.Fork{Reason: cause.Error()}, h.store.SuspectSpans())
+// nameFirst lists at most so many names, and counts the rest.
+func nameFirst(names []string, most int, plural string) string {
+	text := strings.Join(names[:min(len(names), most)], ", ")
+	if len(names) > most {
+		text += fmt.Sprintf(" and %d more %s", len(names)-most, plural)
 	}
-}
-
-// noteForgotten records that another store has voted after it forgot what this one saw of it. That cannot wait
-// for a conflict: if both histories have had an election, their logs may differ in nothing that Raft compares.
-func (h *storeHost) noteForgotten(ctx context.Context) {
-	type finding struct {
-		suspected, known bool
-		spans            ranges.Spans
-	}
-	var f finding
-	for pause := time.Duration(0); !f.known && clock.Sleep(ctx, pause); pause = doubtInterval {
-		f, _ = ask(h, health.Limit, func(s *store.Store) finding {
-			suspected, known := s.Suspected()
-			return finding{suspected, known, s.SuspectSpans()}
-		})
-	}
-	if f.suspected {
-		h.saveFork(identity.Fork{Reason: "another node has run from an old copy of its disk", Unproven: true}, f.spans)
-	}
-}
-
-func (h *storeHost) saveFork(fork identity.Fork, spans ranges.Spans) {
-	fork.Node, fork.Time = h.id.Node, time.Now()
-	for _, span := range spans {
-		fork.Spans = append(fork.Spans, span.String())
-	}
-	h.cfg.Log.Error("confirmed writes may have been lost", "spans", fork.Spans, "reason", fork.Reason)
-	if err := h.dir.SaveFork(fork); err != nil {
-		h.cfg.Log.Error("cannot record that", "reason", err)
-	}
-}
-
-// watchFork records what witnesses find, and notices when the operator deletes the record of a fork.
-func (h *storeHost) watchFork(ctx context.Context) {
-	for {
-		var look <-chan time.Time
-		if _, found := h.dir.Fork(); found {
-			look = time.After(time.Second)
-		}
-		select {
-		case <-h.forgotten:
-			h.noteForgotten(ctx)
-		case <-look:
-			h.dir.LoadFork()
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// warning returns what the status must say of this node's directory, if anything.
-func (inc *incarnation) warning() string {
-	var texts []string
-	if fork, found := inc.dir.Fork(); found {
-		const mostNamed = 3
-		spans := strings.Join(fork.Spans[:min(len(fork.Spans), mostNamed)], ", ")
-		if len(fork.Spans) > mostNamed {
-			spans += fmt.Sprintf(" and %d more spans", len(fork.Spans)-mostNamed)
-		}
-		fate := fmt.Sprintf("The store of %v, which may hold them, has been set aside", fork.Node)
-		if fork.Unproven {
-			fate = "Their replicas may differ, which `drover verify` shows"
-		}
-		texts = append(texts, fmt.Sprintf("CONFIRMED WRITES MAY BE LOST in %.500s, since a node ran from an old copy of its disk. %s. "+
-			"If ranges stay unavailable, `drover recover` goes on from one of their two histories. %s lists the spans; delete it to end this warning", cmp.Or(spans, "the system range"), fate, inc.dir.ForkPath()))
-	}
-	if inc.doubted.Load() {
-		texts = append(texts, inc.doubtWarning())
-	}
-	if inc.witness.failing.Load() {
-		texts = append(texts, "it cannot save sightings.json, so after a restart it may not notice that a peer's disk was restored; see its log")
-	}
-	return strings.Join(texts, "; ")
+	return text
 }

@@ -31,6 +31,9 @@ func (e env) WriteLog(job store.Job, batch *raftlog.Batch, done func()) {
 		}
 		e.loop.syncing = false
 		done()
+		if job == store.SyncLog { // What waited for the sync leaves in the next turn.
+			e.token.Advance(uint64(e.raftLog.Synced()))
+		}
 	}
 	e.loop.syncing = true
 	if batch.Start(e.loop.ring, ended) {

@@ -74,6 +74,7 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 	case untrustworthy(cause) && id.Node != 0:
 		cfg.Log.Error("retiring this store: its files will be set aside, and it will join as a new one",
 			"node", id.Node, "reason", cause)
+		noteMistakenTrust(cfg, dir, cause)
 		if err := dir.Retire(cause.Error(), errors.Is(cause, errTwin)); err != nil {
 			return fmt.Errorf("retire %v, because %w: %w", id.Node, cause, err)
 		}

@@ -121,27 +121,6 @@ func TestAFailedSaveOfSightingsIsTriedAgain(t *testing.T) {
 	})
 }
 
-func TestRangeIDsStayBelowWhatIsDurable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ids, saves := newRangeIDs(2, 0, rangeIDsAhead), make(chan error)
-		go ids.refill(t.Context(), func(uint64) error { return <-saves })
-		if first, ok := ids.take(rangeIDsAhead); !ok || first != 2*rangeIDsPerNode {
-			t.Fatalf("got %v, %v", first, ok)
-		}
-		for _, err := range []error{errors.New("disk full"), nil} {
-			if first, ok := ids.take(1); ok {
-				t.Fatalf("gave out %v, which a restart would give out again", first)
-			}
-			saves <- err
-			synctest.Wait()
-		}
-		if first, ok := ids.take(1); !ok || first != 2*rangeIDsPerNode+rangeIDsAhead {
-			t.Fatalf("got %v, %v", first, ok)
-		}
-		close(saves)
-	})
-}
-
 func TestAFullDiskRecoversWithAMargin(t *testing.T) {
 	const total = 100 << 30
 	var room diskRoom

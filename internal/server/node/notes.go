@@ -23,56 +23,21 @@ import (
 const (
 	maxNotesBytes = 4 << 20
 	notesPause    = 100 * time.Millisecond // Between two sendings, so that a peer's connections share one.
-	notesLast     = 2 * time.Second        // A peer that connects again within this, as for each snapshot, is sent none.
 	notesTries    = 3
 )
 
-// notes are all that a witness has seen. It sends them to each peer that it connects with, which learns
-// two things that a handshake cannot tell it:
-//   - whether it is an old copy itself, although it has never heard of this witness, or has not told it all
-//     its boots. It is the judge of that, so needless notes do no harm.
-//   - whether a third store has shown the two of them different pasts.
+// notes tell a store how a witness has seen it, when that does not fit what the store has said. The store is the judge
+// of whether it is an old copy, so needless notes do no harm. Without them it might never learn, since an old disk
+// does not dial a witness that it has never heard of.
 type notes struct {
 	Cluster wire.ClusterID     `json:"cluster"`
 	Seen    identity.Sightings `json:"seen"`
 }
 
-// A suspicion is what comes of comparing notes.
-type suspicion struct {
-	nodes     []ranges.NodeID // They have shown two witnesses different pasts.
-	forgotten bool            // One of them has forgotten the past that it showed this witness.
-	unjudged  []ranges.NodeID // The witnesses do not remember enough of these to tell.
-}
-
-// owe has notes sent to a peer, in which it is as seen. The caller holds w.mu.
-func (w *witness) owe(to ranges.NodeID, seen identity.Sighting) {
-	if _, owed := w.owed[to]; !owed {
-		w.owed[to] = seen
-	}
+// owe has notes sent to a peer. The caller holds w.mu.
+func (w *witness) owe(to ranges.NodeID) {
+	w.owed[to] = w.Seen(to)
 	w.owes.Raise()
-}
-
-// alert has notes sent to all peers, the first time that a store is found to be an old copy. Those that have
-// admitted it then find that too, and answer in kind. The caller holds w.mu.
-func (w *witness) alert(about ranges.NodeID) {
-	if w.alerted[about] {
-		return
-	}
-	w.alerted[about] = true
-	for node := range w.trust {
-		w.owe(node, w.Seen(node))
-	}
-}
-
-// compare returns the stores that have shown this witness and another different pasts.
-func (w *witness) compare(theirs identity.Sightings) []ranges.NodeID {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	suspects := w.All().Forks(theirs)
-	for _, node := range suspects {
-		w.alert(node)
-	}
-	return suspects
 }
 
 // observe notes a peer's heartbeat. One that goes back has been overtaken, or is from a machine
@@ -81,7 +46,7 @@ func (w *witness) observe(from ranges.NodeID, b *wire.Heartbeat) {
 	if w.Observe(from, b.Boot, b.Synced) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.owe(from, w.Seen(from))
+		w.owe(from)
 	}
 }
 
@@ -99,11 +64,9 @@ func (h *storeHost) sendOwedNotes(ctx context.Context) {
 		owed := maps.Clone(w.owed)
 		clear(w.owed)
 		w.mu.Unlock()
-		for to, before := range owed {
-			seen := w.All()
-			seen[to] = before
+		for to, seen := range owed {
 			sending.Go(func() {
-				for try := 1; h.sendNotes(ctx, to, seen) != nil && try < notesTries; try++ {
+				for try := 1; h.sendNotes(ctx, to, identity.Sightings{to: seen}) != nil && try < notesTries; try++ {
 					clock.Sleep(ctx, time.Second)
 				}
 			})
@@ -127,7 +90,7 @@ func (inc *incarnation) sendNotes(ctx context.Context, to ranges.NodeID, seen id
 	if err != nil {
 		return err
 	}
-	return resp.Body.Close() // Version 0.1.0 refuses, and would again.
+	return resp.Body.Close()
 }
 
 func (inc *incarnation) sightingClient() *http.Client {
@@ -144,22 +107,11 @@ func (inc *incarnation) serveNotes(_ http.ResponseWriter, r *http.Request) {
 	if h == nil || json.NewDecoder(io.LimitReader(r.Body, maxNotesBytes)).Decode(&n) != nil || n.Cluster != h.id.Cluster {
 		return
 	}
-	suspects := h.witness.compare(n.Seen)
-	seen := h.witness.All()
-	forgotten, unjudged := seen.Forgotten(n.Seen, suspects), seen.Unjudged(n.Seen)
-	h.Do(func(s *store.Store) {
+	h.Do(func(*store.Store) {
 		history := slices.Clone(h.id.History)
 		history[len(history)-1].End = uint64(h.raftLog.Synced())
 		if err := history.Explain(n.Seen[h.id.Node]); err != nil {
 			h.fail(fmt.Errorf("%w, by %s", err, r.RemoteAddr))
-		}
-		for _, node := range suspects {
-			if s.Suspect(node) && forgotten {
-				h.forgotten.Raise()
-			}
-		}
-		for _, node := range unjudged {
-			s.CannotJudge(node)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -36,7 +37,7 @@ func TestWhoIsOwedNotes(t *testing.T) {
 	first := identity.History{}.Begin(identity.NewNonce(false))
 	connect(2, first)
 	connect(3, first)
-	owes("when they connect", 2, 3)
+	owes("when they connect")
 	w.observe(2, &wire.Heartbeat{Boot: 1, Synced: 100})
 	owes("after a heartbeat")
 	w.observe(2, &wire.Heartbeat{Boot: 1, Synced: 50})
@@ -44,12 +45,12 @@ func TestWhoIsOwedNotes(t *testing.T) {
 	old, _ := first.EndedAt(50)
 	old = old.Begin(identity.NewNonce(false))
 	connect(2, old)
-	owes("when an old copy connects", 2, 3)
+	owes("when an old copy connects", 2)
 	connect(2, old)
 	owes("when it tries again", 2)
 }
 
-func TestAWitnessLearnsTheBootsThatAHandshakeLeavesOut(t *testing.T) {
+func TestAWitnessJudgesTheBootsThatAHelloLeavesOut(t *testing.T) {
 	dir, err := identity.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -60,19 +61,14 @@ func TestAWitnessLearnsTheBootsThatAHandshakeLeavesOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	h := identity.History{}.Begin(identity.NewNonce(false))
-	away := identity.Sightings{2: {Boot: 1, Nonce: h[0].Nonce, Synced: 101}}
+	_, _ = w.vouch(2, string(h.Append(nil)))
+	w.observe(2, &wire.Heartbeat{Boot: 1, Synced: 101})
 	for range 100 {
 		h, _ = h.EndedAt(100)
 		h = h.Begin(identity.NewNonce(false))
 	}
-	if _, err := w.vouch(2, string(h.Append(nil))); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := w.vouch(2, string(h.Whole())); err != nil {
-		t.Fatal(err)
-	}
-	if len(w.compare(away)) != 1 {
-		t.Error("it finds no fork")
+	if _, err := w.vouch(2, string(h.Whole())); !errors.Is(err, identity.ErrOutdated) {
+		t.Errorf("an old disk that has booted 100 times gets %v", err)
 	}
 }
 
@@ -98,6 +94,9 @@ func TestANewBootIsSavedBeforeItIsAdmitted(t *testing.T) {
 		first := identity.History{}.Begin(identity.NewNonce(false))
 		admit(first, saveWait) // Nothing is saved, as when the disk has stalled.
 		admit(first, 0)
+		if w.hasSaved(2) {
+			t.Error("a boot that a crash would forget counts as saved")
+		}
 
 		ctx, stop := context.WithCancel(t.Context())
 		var keeping sync.WaitGroup
@@ -105,7 +104,7 @@ func TestANewBootIsSavedBeforeItIsAdmitted(t *testing.T) {
 		defer stop()
 		keeping.Go(func() { w.keep(ctx) })
 		admit(first.Begin(identity.NewNonce(false)), 0)
-		if seen, err := dir.LoadSightings(); err != nil || seen[2].Boot != 2 {
+		if seen, err := dir.LoadSightings(); err != nil || seen[2].Boot != 2 || !w.hasSaved(2) {
 			t.Errorf("boot %d has been saved: %v", seen[2].Boot, err)
 		}
 	})

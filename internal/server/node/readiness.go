@@ -18,7 +18,7 @@ var (
 	errLoopStuck   = errors.New("this node cannot serve: its event loop does not answer")
 	errCutOff      = errors.New("this node cannot serve: it is cut off from all other nodes")
 	errNoData      = errors.New("this node cannot serve: it has lost the data of every range, and there is no other node")
-	errLoneCopy    = errors.New("this node cannot serve: its directory is a copy, and there is no other node to vouch for it; see its log")
+	errLoneDoubt   = errors.New("this node cannot serve: its disk is in doubt, and there is no other node to vouch for it; see `drover status`")
 )
 
 // errUnreachable fails only /readyz. Such a node can still route Redis commands.
@@ -62,6 +62,9 @@ func (inc *incarnation) readyz() error {
 	}
 	if h := inc.host.Load(); h != nil && h.awaitsFounders() {
 		return errors.New("this node cannot serve: its cluster is new, and the first nodes have not all taken their replicas")
+	}
+	if d := inc.doubt.Load(); d != nil && !d.stuck {
+		return errInDoubt
 	}
 	return nil
 }
@@ -116,8 +119,8 @@ func (h *storeHost) checkReadiness(ctx context.Context) error {
 		return errDiskStalled
 	case s.Replicas == 0 && s.Waiting > 0 && len(h.control.MemberList().Members) == 1:
 		return errNoData
-	case s.Leaders == 0 && h.doubted.Load() && len(h.control.MemberList().Members) == 1:
-		return errLoneCopy
+	case s.Leaders == 0 && h.doubt.Load() != nil && len(h.control.MemberList().Members) == 1:
+		return errLoneDoubt
 	case s.Live > 0 || s.Leaders > 0:
 		return nil
 	case h.control.Isolated(ctx):

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/disk/identity"
 )
@@ -29,8 +28,7 @@ var errTwin = fmt.Errorf("%w: its store is already running", identity.ErrOutdate
 
 // verifyDisk asks the other nodes what they have seen of this store. It fails if any has seen
 // more than history records, because the disk is then an old copy. See journal/decisions/old-disks.md.
-// It returns the other stores that have run from old copies while this one was away.
-func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) (found suspicion, err error) {
+func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) error {
 	id := inc.dir.Identity()
 	retryable := map[string]bool{} // Whether each address is worth a second try.
 	for _, addr := range inc.cfg.Join {
@@ -44,27 +42,7 @@ func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History
 			retryable[m.Addr] = retryable[m.Addr] || !(m.Dead || m.Retired || m.Removed)
 		}
 	}
-	heard, seen := inc.collectSightings(ctx, id, retryable), inc.witness.All()
-	if err := checkSightings(id, history, inc.cfg.Join, heard); err != nil {
-		return found, err
-	}
-	for _, t := range heard {
-		if t.Cluster == id.Cluster {
-			forks := seen.Forks(t.All)
-			found.nodes, found.forgotten = append(found.nodes, forks...), found.forgotten || seen.Forgotten(t.All, forks)
-			found.unjudged = append(found.unjudged, seen.Unjudged(t.All)...)
-		}
-	}
-	found.unjudged = slices.Compact(slices.Sorted(slices.Values(found.unjudged)))
-	slices.Sort(found.nodes)
-	found.nodes = slices.DeleteFunc(slices.Compact(found.nodes), func(node ranges.NodeID) bool { return node == id.Node })
-	for _, node := range found.nodes {
-		// This store may be about to retire, and the copy must not go on to elect more leaders without it.
-		if m, listed := inc.control.MemberList().Member(node); listed && !m.Retired {
-			_ = inc.sendNotes(ctx, node, seen) // If it is down, it will ask.
-		}
-	}
-	return found, nil
+	return checkSightings(id, history, inc.cfg.Join, inc.collectSightings(ctx, id, retryable))
 }
 
 // checkSightings compares the report from each address with the store's own identity and history.
@@ -120,7 +98,7 @@ func (inc *incarnation) collectSightings(ctx context.Context, id identity.Identi
 	)
 	for addr, again := range retryable {
 		asking.Go(func() {
-			url := fmt.Sprintf("http://%s%s?node=%d&all", addr, sightingPath, id.Node)
+			url := fmt.Sprintf("http://%s%s?node=%d", addr, sightingPath, id.Node)
 			t, err := fetchSighting(ctx, client, url)
 			for err != nil && again && clock.Sleep(ctx, verifyRetry) {
 				t, err = fetchSighting(ctx, client, url)

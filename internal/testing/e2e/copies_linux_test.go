@@ -3,9 +3,11 @@ package e2e
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -42,25 +44,69 @@ func (f forgetful) statusEndsItsWarning() {
 	})
 }
 
-// With another voter down, a sound copy cannot be told from an old one.
-func TestACopyWaitsForTheMissingVoterUnlessItIsTrusted(t *testing.T) {
+// waitsForA checks that k is refused, and that the status says why, and what to do.
+func (f forgetful) waitsForA() {
+	f.t.Helper()
+	f.statusSays("its disk is in doubt", "does not vote in r1, r2", "wait for an answer from "+f.a.ID().String(), "`drover trust "+f.b.ID().String()+"`")
+	time.Sleep(3 * time.Second)
+	if got, err := f.read(f.c); err == nil {
+		f.t.Fatalf("k reads as %q", got)
+	}
+}
+
+// With another voter down, a sound disk cannot be told from an old one. There is no planner meanwhile.
+func TestARebootedNodeWaitsForTheMissingVoterUnlessItIsTrusted(t *testing.T) {
 	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
 	f.put("k", "new")
 	f.Kill()
-	f.copyB()()
-	trust := filepath.Join(f.b.Dir, "trust-copy")
-	check(t, os.WriteFile(trust, nil, 0o600)) // As if it had been in the copy, when it must not count.
-	check(t, f.b.Start())
-	check(t, f.c.Start())
-	f.statusSays("its directory is a copy", trust)
-	time.Sleep(6 * time.Second)
-	if got, err := f.read(f.c); err == nil {
-		t.Fatalf("k reads as %q", got)
+	check(t, errors.Join(f.b.LoseToken(), f.c.LoseToken()))
+	f.startAndAwait(f.b)
+	f.b.Kill() // Its new token must not end the doubt.
+	check(t, errors.Join(f.b.Start(), f.c.Start()))
+	f.waitsForA()
+	a, b, c := f.a.ID().String(), f.b.ID().String(), f.c.ID().String()
+	if out, err := f.c.Run(testContext(t), "trust", b, "n99"); err == nil || strings.Contains(out, "is trusted") {
+		t.Errorf("with a node that does not exist: %v\n%s", err, out)
 	}
-	check(t, os.WriteFile(trust, nil, 0o600))
+	out, err := f.c.Run(testContext(t), "trust", b, a, f.c.Listen)
+	for _, want := range []string{b + " is trusted", c + " is trusted", `r2 +\["", max\) +` + a, a + " must be running"} {
+		if found, _ := regexp.MatchString(want, fmt.Sprint(out, err)); !found || err == nil {
+			t.Errorf("the answer lacks %q: %v\n%s", want, err, out)
+		}
+	}
+	f.b.Kill() // The operator's word outlasts this,
+	check(t, f.b.Start())
 	f.servesNew()
 	f.statusEndsItsWarning()
+	f.prints(b+" was not in doubt.", "trust", b, "--addr", f.c.Listen)
+	f.b.Kill() // but is not kept for the next reboot.
+	check(t, errors.Join(f.b.LoseToken(), f.b.Start()))
+	f.waitsForA()
+}
+
+// If C could answer B without a record of that start, B's earlier disk would later pass beside its token.
+func TestAPeerThatCannotSaveAStartDoesNotEndItsDoubt(t *testing.T) {
+	needsCores(t, 2)
+	f := startForgetful(t, localcluster.Options{})
+	obstacle := filepath.Join(f.a.Dir, "sightings.json.new")
+	eventually(t, func() error { return os.Mkdir(obstacle, 0o700) })
+	f.b.Kill()
+	check(t, errors.Join(f.b.LoseToken(), f.b.Start()))
+	f.statusSays("wait for an answer from " + f.a.ID().String())
+	check(t, os.Remove(obstacle))
+	f.statusEndsItsWarning()
+}
+
+// As a rolling reboot does, it stops each node as soon as the one before is ready.
+func TestANodeIsReadyOnlyOnceItVotes(t *testing.T) {
+	needsCores(t, 2)
+	f := startForgetful(t, localcluster.Options{})
+	f.put("k", "new")
+	f.b.Kill()
+	check(t, errors.Join(f.b.LoseToken(), f.b.Start(), f.b.WaitReady(testContext(t))))
+	f.a.Kill()
+	f.servesNew()
 }
 
 // The leader is paused when the copy is made. It wakes to find B as it left it, and does not know of its successor.
@@ -81,16 +127,6 @@ func TestACopyDoesNotFollowADeposedLeader(t *testing.T) {
 	f.survives()
 }
 
-// unseal makes B's directory what a copy of its blocks would be to it, and needs no root.
-func (f forgetful) unseal() {
-	dir, err := identity.Open(f.b.Dir)
-	check(f.t, err)
-	check(f.t, dir.Update(func(id *identity.Identity) {
-		id.Seal = dir.ReadSeal(filepath.Join(f.b.Dir, "store", "log", raftlog.MarkName))
-	}))
-	check(f.t, dir.Close())
-}
-
 // D has joined since the copy, and is the only other node that is up.
 func TestAWitnessTellsAStoreThatDoesNotKnowIt(t *testing.T) {
 	needsCores(t, 2)
@@ -109,7 +145,6 @@ func TestAWitnessTellsAStoreThatDoesNotKnowIt(t *testing.T) {
 	f.a.Kill()
 	f.b.Kill()
 	restore()
-	f.unseal()
 	old := f.b.ID()
 	added[0].Advertise = f.a.Listen // This keeps D out of B's --join.
 	check(t, f.b.Start())
@@ -138,7 +173,7 @@ func (f forgetful) fork(afterWrite func()) {
 	eventually(f.t, func() error { _, err := f.read(f.c); return err })
 }
 
-// startOldB starts C, and B as from a copy of its blocks that lacks k=new.
+// startOldB starts C, and B from a copy that lacks k=new, for which the operator vouches.
 func (f forgetful) startOldB(afterWrite func()) {
 	f.c.Kill()
 	restore := f.copyB()
@@ -159,42 +194,38 @@ func (f forgetful) startOldB(afterWrite func()) {
 	})
 	f.Kill()
 	restore()
-	f.unseal()
-	check(f.t, f.b.Start())
-	check(f.t, f.c.Start())
+	f.startAndAwait(f.b)
+	f.startAndAwait(f.c)
+	f.run("trust", f.b.ID().String(), "--addr", f.c.Listen)
 }
 
 func TestAForkIsKeptAndReported(t *testing.T) {
 	needsCores(t, 2)
-	for name, laterWrites := range map[string]int{"the witness has not recorded the commit": 0, "it has": 5} {
-		t.Run(name, func(t *testing.T) {
-			f := startForgetful(t, localcluster.Options{})
-			f.fork(func() {
-				for i := range laterWrites {
-					f.put(key(i), "tells the logs that k has committed")
-				}
-			})
-			check(t, f.dial(f.c).Put(testContext(t), []byte("j"), []byte("written without A")))
-			check(t, f.a.Start())
-			f.statusSays(`CONFIRMED WRITES MAY BE LOST in ["", max)`, "drover recover")
-			eventually(t, func() error { // It does what the warning says.
-				_, err := f.Run(testContext(t), "wait", "--timeout", "5s")
-				if err != nil {
-					out, recoverErr := f.Run(testContext(t), "recover", "--yes")
-					t.Log(out, recoverErr)
-				}
-				return err
-			})
-			f.sound()
-			f.statusSays("CONFIRMED WRITES MAY BE LOST")
-			f.shell("grep", "-rqaP", `k\x03new`, filepath.Join(f.a.Dir, "set-aside-1", "log"))
-			if j, _ := f.Run(testContext(t), "get", "j"); !strings.Contains(j, "without A") {
-				f.prints("new", "get", "k") // One history or the other goes on.
-			}
-			check(t, os.Remove(filepath.Join(f.a.Dir, "lost-writes.json")))
-			f.statusEndsItsWarning()
-		})
+	f := startForgetful(t, localcluster.Options{})
+	f.fork(func() {
+		for i := range 5 {
+			f.put(key(i), "tells the logs that k has committed")
+		}
+	})
+	check(t, f.dial(f.c).Put(testContext(t), []byte("j"), []byte("written without A")))
+	check(t, f.a.Start())
+	f.statusSays(`CONFIRMED WRITES MAY BE LOST in ["", max)`, "drover recover")
+	eventually(t, func() error { // It does what the warning says.
+		_, err := f.Run(testContext(t), "wait", "--timeout", "5s")
+		if err != nil {
+			out, recoverErr := f.Run(testContext(t), "recover", "--yes")
+			t.Log(out, recoverErr)
+		}
+		return err
+	})
+	f.sound()
+	f.statusSays("CONFIRMED WRITES MAY BE LOST")
+	f.shell("grep", "-rqaP", `k\x03new`, filepath.Join(f.a.Dir, "set-aside-1", "log"))
+	if j, _ := f.Run(testContext(t), "get", "j"); !strings.Contains(j, "without A") {
+		f.prints("new", "get", "k") // One history or the other goes on.
 	}
+	check(t, errors.Join(os.Remove(filepath.Join(f.a.Dir, "lost-writes.json")), os.RemoveAll(filepath.Join(f.b.Dir, "lost-writes.json"))))
+	f.statusEndsItsWarning()
 }
 
 // The copy's witness is lost for good, and the operator turns to `drover recover` before reading the status.
@@ -237,26 +268,13 @@ func TestACopyDoubtsAReplicaThatItGainedLater(t *testing.T) {
 	f.neverStale("without A")
 }
 
-// Logs can differ without a conflict, if both sides had an election in one term. So A must not wait for one. Here the copy
-// usually stops before it has voted, which A cannot know.
-func TestAForkIsReportedWithoutAConflict(t *testing.T) {
+// A's log does not say that k has committed, so the logs need not conflict. But A has seen B get further.
+func TestTrustInAnOldDiskIsReportedWithoutAConflict(t *testing.T) {
 	needsCores(t, 2)
 	f := startForgetful(t, localcluster.Options{})
-	old := f.b.ID()
-	f.startOldB(func() {})
-	eventually(t, func() error {
-		var saved struct {
-			Body struct{ Seen identity.Sightings }
-		}
-		text, _ := os.ReadFile(filepath.Join(f.c.Dir, "sightings.json"))
-		if json.Unmarshal(text, &saved) != nil || saved.Body.Seen[old].Boot < 2 {
-			return fmt.Errorf("C has not seen the copy: %s", text)
-		}
-		return nil
-	})
-	f.b.Kill()
+	f.fork(func() {})
 	check(t, f.a.Start())
-	f.statusSays(`CONFIRMED WRITES MAY BE LOST in ["", max)`)
+	f.statusSays(`CONFIRMED WRITES MAY BE LOST in ["", max)`, filepath.Join(f.b.Dir, "lost-writes.json"))
 }
 
 // The copy is from when B was the whole cluster, so it has nobody to ask.
@@ -285,17 +303,33 @@ func TestAMovedClusterOfOneServesOnceItIsTrusted(t *testing.T) {
 	f.shell("cp", "-a", f.b.Dir, f.b.Dir+"-moved")
 	f.b.Dir += "-moved"
 	f.startAndAwait(f.b)
-	trust := filepath.Join(f.b.Dir, "trust-copy")
-	f.statusSays("its directory is a copy", trust)
+	f.statusSays("its disk is in doubt", "`drover trust n1`")
 	eventually(t, func() error {
 		if log, _ := os.ReadFile(f.b.LogFile); !strings.Contains(string(log), "no other node to vouch for it") {
 			return fmt.Errorf("%v has not failed /readyz", f.b)
 		}
 		return nil
 	})
-	check(t, os.WriteFile(trust, nil, 0o600))
+	f.run("trust", "n1")
 	f.servesNew()
 	f.statusEndsItsWarning()
+}
+
+// It has nobody to ask, so it is excused. But its token still catches contents that are put back in place.
+func TestAClusterOfOneServesAfterAReboot(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1})
+	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
+	f.put("k", "new")
+	f.Kill()
+	backup := t.TempDir()
+	f.shell("cp", "-a", f.b.Dir+"/.", backup)
+	check(t, errors.Join(os.Remove(filepath.Join(backup, "LOCK")), f.b.LoseToken(), f.b.Start()))
+	f.servesNew()
+	f.Kill()
+	f.shell("cp", "-r", backup+"/.", f.b.Dir)
+	f.startAndAwait(f.b)
+	f.statusSays("its disk is in doubt")
 }
 
 // A range that the original has made may live on elsewhere, so the copy must not give its ID to another.
@@ -325,9 +359,8 @@ func TestACopyDoesNotReuseTheRangeIDsOfItsOriginal(t *testing.T) {
 	f.Kill()
 	f.b.Dir += "-copy"
 	f.startAndAwait(f.b)
-	trust := filepath.Join(f.b.Dir, "trust-copy")
-	f.statusSays("its directory is a copy", trust)
-	check(t, os.WriteFile(trust, nil, 0o600))
+	f.statusSays("its disk is in doubt", "`drover trust n1`")
+	f.run("trust", "n1")
 	if id := split("t"); id == original {
 		t.Errorf("the copy has given out %v again", id)
 	}

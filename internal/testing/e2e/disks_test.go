@@ -156,6 +156,7 @@ func TestAnOldDiskCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 			cl.run("put", "k", "new")
 			cl.Kill()
 
+			check(t, b.LoseToken()) // Or that would show it first.
 			restore()
 			if witness == "up late" {
 				cl.startNodes(b)

@@ -31,6 +31,7 @@ func TestANodeTellsAllItsUnseenBootsToThoseThatCanReadThem(t *testing.T) {
 		return nil
 	})
 	busy.Kill()
+	check(t, busy.LoseToken()) // Those boots were on another machine.
 	inDir(busy, func(dir *identity.Dir) error {
 		return dir.Update(func(id *identity.Identity) {
 			for range unseen {
@@ -48,7 +49,7 @@ func TestANodeTellsAllItsUnseenBootsToThoseThatCanReadThem(t *testing.T) {
 	u.run("put", "k", "v")
 	inDir(witness, func(dir *identity.Dir) error {
 		seen, err := dir.LoadSightings()
-		if got := len(seen[id].Before); got < unseen || busy.ID() != id {
+		if got := seen[id].Boot; got < unseen || busy.ID() != id {
 			t.Errorf("the witness knows %d boots of %v, which is now %v", got, id, busy.ID())
 		}
 		return err

@@ -171,6 +171,16 @@ func (n *Node) Kill() {
 	}
 }
 
+// LoseToken makes the next start of a node that is down look like one after a reboot.
+func (n *Node) LoseToken() error {
+	tokens, err := identity.OpenTokenDir("")
+	if err != nil {
+		return err
+	}
+	defer tokens.Close()
+	return tokens.Delete(n.Dir)
+}
+
 // Restart stops the node gracefully if it runs, starts it, and waits for it.
 func (n *Node) Restart(ctx context.Context) error {
 	if err := n.Stop(ctx); err != nil {

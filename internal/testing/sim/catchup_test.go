@@ -40,7 +40,7 @@ func TestAReturningFollowersEntriesAreReadOffTheLoop(t *testing.T) {
 func TestOnlyASnapshotThatAMajorityNeedsIsARescue(t *testing.T) {
 	for meanwhile, want := range map[string]ranges.Priority{"wait 2s": ranges.Repair, "crash n2\nwait 2s": ranges.Rescue} {
 		s := newScript(t, plainProfile(3))
-		s.run("crash n3\nfill k kib=400\n" + meanwhile + "\nhold-snapshots\nstart n3\nuntil snapshot-opened n1")
+		s.run("crash n3 trusted\nfill k kib=400\n" + meanwhile + "\nhold-snapshots\nstart n3\nuntil snapshot-opened n1")
 		if got := s.transfers[len(s.transfers)-1].offer.Priority; got != want {
 			t.Errorf("after %q: got %v, want %v", meanwhile, got, want)
 		}

@@ -18,7 +18,7 @@ func (f fault) String() string { return f.name }
 
 var allFaults = []fault{
 	{"crash", crash},
-	{"kill", func(n *node) func() { n.stop(false); return n.start }},
+	{"kill", kill},
 	{"blackout", blackout},
 	{"pause", pause},
 	{"freeze", freeze},
@@ -47,6 +47,7 @@ var allFaults = []fault{
 }
 
 func crash(n *node) func() { n.stop(true); return n.start }
+func kill(n *node) func()  { n.stop(false); return n.start }
 func pause(n *node) func() { n.pause(); return n.resume }
 func stall(n *node) func() { n.stalled = true; return n.unstall }
 

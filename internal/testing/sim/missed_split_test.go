@@ -141,7 +141,7 @@ func TestAPartThatIsBornFromACopiedLeftoverDecidesNothingAlone(t *testing.T) {
 		wait 5s
 		crash n2`)
 	n2 := s.node(2)
-	files, data := n2.files.Clone(), n2.data.Clone()
+	putBack := n2.snapshotDisk()
 	s.run(`pass
 		start n2
 		wait 5s
@@ -149,7 +149,7 @@ func TestAPartThatIsBornFromACopiedLeftoverDecidesNothingAlone(t *testing.T) {
 		drop range=r3 to=n3
 		put x new
 		crash n2`)
-	n2.files, n2.data, n2.doubted = files, data, true
+	putBack()
 	out := s.run(`drop range=r3
 		crash n1 n3
 		start n1 n3

@@ -15,6 +15,7 @@ type profile struct {
 	nodes, initialVoters int
 	zones                int
 	quorumReads          bool
+	countsParts          bool // New ranges get small IDs, and not the hashes of real ones.
 	settings             store.Settings
 	log                  raftlog.Options
 
@@ -61,7 +62,7 @@ type profile struct {
 // plainProfile has no noise and no faults, and is where scripts take place.
 func plainProfile(nodes int) profile {
 	return profile{
-		nodes: nodes, initialVoters: min(nodes, 3), zones: 1,
+		nodes: nodes, initialVoters: min(nodes, 3), zones: 1, countsParts: true,
 		settings: store.Settings{RangeBytes: 1 << 30},
 		log:      raftlog.Options{SegmentBytes: 8 << 10, RetentionBytes: 8 << 10, LimitBytes: 256 << 10},
 		latency:  ms, sync: ms, flush: 10 * ms, flushEvery: time.Second, turn: 10 * us,

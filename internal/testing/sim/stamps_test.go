@@ -194,7 +194,7 @@ func TestAWriteInDoubtIsNotGivenUpForItsStamp(t *testing.T) {
 				f.runFor(within)
 			}
 			increment()
-			f.run("crash\nwait 20s\nstart\nlead r2 n1\nwait 2s")
+			f.run("crash trusted\nwait 20s\nstart\nlead r2 n1\nwait 2s")
 			for range flood {
 				f.write(100 * time.Second)
 			}

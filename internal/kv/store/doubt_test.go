@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,6 +130,11 @@ func (v *third) acknowledges() (index uint64) {
 	return index
 }
 
+// tell has another voter answer that it is in a term, and that its log ends at an entry of term 2.
+func (v *third) tell(from ranges.ReplicaID, term ranges.Term, last ranges.Index) {
+	v.store.Receive(ranges.NodeID(from), &wire.Message{Kind: wire.KindLogEnd, Range: ranges.FirstRange, From: from, To: 1, Extra: wire.Extra{Term: term, Commit: last, CommitTerm: 2}})
+}
+
 func TestACopyElectsOnlyTheLongestOfAllLogs(t *testing.T) {
 	if !newThird(t, Config{}).grants(3, 3) {
 		t.Fatal("a replica that has only crashed does not vote")
@@ -137,6 +143,12 @@ func TestACopyElectsOnlyTheLongestOfAllLogs(t *testing.T) {
 	switch {
 	case v.grants(3, 3):
 		t.Error("it votes before it has heard from the third voter")
+	case v.grants(2, 4):
+		t.Error("it votes before the others have answered")
+	}
+	v.tell(2, 2, 4)
+	v.tell(3, 2, 3)
+	switch {
 	case !v.grants(2, 4):
 		t.Error("it does not vote for the longest log")
 	case v.grants(3, 3):
@@ -156,14 +168,15 @@ func TestACopyCountsOnlyForTheLatestLeader(t *testing.T) {
 		if got := v.acknowledges(); got != 2 || v.store.EndDoubt() {
 			t.Errorf("before it has heard from the third voter, it acknowledges %d or ends its doubt", got)
 		}
-		v.store.Receive(3, &wire.Message{Kind: wire.KindNotLeading, Range: ranges.FirstRange, From: 3, To: 1, Extra: wire.Extra{Term: term, Commit: 2, CommitTerm: 2}})
+		v.tell(2, 2, 3)
+		v.tell(3, term, 2)
 		if got, ended := v.acknowledges(), v.store.EndDoubt(); got != want || ended != (term == 2) {
 			t.Errorf("with the third voter in term %d it acknowledges %d, and has ended its doubt: %v", term, got, ended)
 		}
 	}
 }
 
-func TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten(t *testing.T) {
+func TestCommittedEntriesAreNotOverwritten(t *testing.T) {
 	cut := func(index uint64) func(*third) error {
 		return func(v *third) error {
 			before, _ := v.log.Group(ranges.FirstRange).Term(ranges.Index(index - 1))
@@ -180,33 +193,17 @@ func TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten(t *testing.T) {
 			return v.hear(message(raftpb.MsgApp, 3, 4, 1, 1, 1, entry(2, term)), wire.Extra{})
 		}
 	}
-	suspect := func(node ranges.NodeID) func(*third) error {
-		return func(v *third) error { return v.do(func() { v.store.Suspect(node) }) }
-	}
-	agree := func(v *third) error {
-		return v.hearSum(&wire.Sum{Term: v.sum.Term, After: v.sum.Through, Through: v.sum.Through})
-	}
-	remove := func(v *third) error {
-		return v.do(func() { v.store.remove(ranges.InitialDescriptor(ranges.FirstRange, 2, 3), 1) })
-	}
 	for name, c := range map[string]struct {
-		suspects []ranges.NodeID
-		steps    []func(*third) error
-		want     error
+		steps []func(*third) error
+		want  error
 	}{
-		"an ordinary new leader":            {nil, []func(*third) error{cut(3)}, nil},
-		"a committed entry":                 {nil, []func(*third) error{cut(2)}, replica.ErrForked},
-		"an entry that is truncated":        {nil, []func(*third) error{truncate, appendAfterOne(4)}, replica.ErrForked},
-		"that entry is sent again":          {nil, []func(*third) error{truncate, appendAfterOne(2)}, nil},
-		"a voter ran from a copy":           {[]ranges.NodeID{2}, []func(*third) error{cut(3)}, replica.ErrForked},
-		"that is found while it runs":       {nil, []func(*third) error{suspect(2), cut(3)}, replica.ErrForked},
-		"that is found a moment too late":   {nil, []func(*third) error{cut(3), suspect(2)}, replica.ErrForked},
-		"the copy is of another range":      {[]ranges.NodeID{4}, []func(*third) error{cut(3)}, nil},
-		"the replica has been removed":      {[]ranges.NodeID{2}, []func(*third) error{remove}, replica.ErrForked},
-		"the leader has all of its entries": {[]ranges.NodeID{2}, []func(*third) error{cut(4), agree, cut(4), remove}, nil},
+		"an ordinary new leader":     {[]func(*third) error{cut(3)}, nil},
+		"a committed entry":          {[]func(*third) error{cut(2)}, replica.ErrForked},
+		"an entry that is truncated": {[]func(*third) error{truncate, appendAfterOne(4)}, replica.ErrForked},
+		"that entry is sent again":   {[]func(*third) error{truncate, appendAfterOne(2)}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			v := newThird(t, Config{Suspects: c.suspects})
+			v := newThird(t, Config{})
 			var err error
 			for _, step := range c.steps {
 				v.must(err)
@@ -259,7 +256,8 @@ func TestACopyAsksACandidateThatItDoesNotKnow(t *testing.T) {
 
 func TestACopyStaysInDoubtWhileItLacksAVoter(t *testing.T) {
 	v := newThird(t, Config{Doubted: true})
-	v.store.Receive(3, &wire.Message{Kind: wire.KindNotLeading, Range: ranges.FirstRange, From: 3, To: 1, Extra: wire.Extra{Term: 2, Commit: 2, CommitTerm: 2}})
+	v.tell(2, 2, 3)
+	v.tell(3, 2, 2)
 	v.acknowledges()
 	gained := ranges.InitialDescriptor(ranges.SystemRange, 1, 2, 3)
 	if v.store.EndDoubt(gained) {
@@ -271,24 +269,15 @@ func TestACopyStaysInDoubtWhileItLacksAVoter(t *testing.T) {
 	}
 }
 
-// Replica 2 has run from an old copy, and voted in term 2 a second time. So that term has had two leaders.
-func TestAForkWithinOneTermIsKept(t *testing.T) {
-	other := entry(3, 2)
-	other.Data = []byte("written without this replica")
-	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
-	if err := v.hear(message(raftpb.MsgApp, 3, 2, 2, 2, 3, other), wire.Extra{}); !errors.Is(err, replica.ErrForked) {
-		t.Errorf("the replica follows a leader whose entry 3 is another: %v", err)
-	}
-}
-
-// All three voters are up. Replica 3 waits for a snapshot, so it never campaigns, but it answers if it is asked.
-func TestACopyVotesDuringAnUpgradeOnceAllVotersAreUp(t *testing.T) {
+// Replica 3 waits for a snapshot, so it never campaigns and has no log, but it answers if it is asked.
+func TestACopyVotesOnceAllVotersAreUp(t *testing.T) {
 	v := newThird(t, Config{Doubted: true})
-	v.store.Configure(Settings{ClusterVersion: version.V0_1})
+	v.tell(2, 2, 4)
 	v.run(v.store, time.Second)
-	if v.asked[3] {
-		v.store.Receive(3, &wire.Message{Kind: wire.KindLogEnd, Range: ranges.FirstRange, From: 3, To: 1})
+	if waits := v.store.DoubtedVoters(); !v.asked[3] || len(waits) != 1 || !slices.Equal(waits[0].Silent, []ranges.NodeID{3}) {
+		t.Errorf("it has asked %v, and says that it waits for %v", v.asked, waits)
 	}
+	v.store.Receive(3, &wire.Message{Kind: wire.KindLogEnd, Range: ranges.FirstRange, From: 3, To: 1})
 	if !v.grants(2, 4) {
 		t.Error("it waits for the operator")
 	}
@@ -376,7 +365,24 @@ func TestThePartsOfARangeThatIsRebuiltOnACopyServe(t *testing.T) {
 	v.run(v.store, 5*time.Second)
 	v.store.Split(desc.ID, []string{"m"}, func([]*ranges.Descriptor, error) {})
 	v.run(v.store, 10*time.Second)
-	if _, leads := v.store.Leads(ranges.FirstRange + 1); !leads {
+	if _, leads := v.store.Leads(ranges.FirstPartID(desc, []string{"m"})); !leads {
 		t.Errorf("of ranges %v, the new part has no leader", v.store.Ranges())
+	}
+}
+
+// Replica 3 is in term 3, perhaps because it has voted for this one, which has forgotten that it led.
+func TestACopyDoesNotVoteInATermThatItMayHaveUsed(t *testing.T) {
+	v := newThird(t, Config{Doubted: true})
+	v.tell(2, 2, 3)
+	v.tell(3, 3, 3)
+	if v.grants(2, 3) {
+		t.Error("it helps to give term 3 a second leader")
+	}
+	for _, term := range []ranges.Term{3, 4} {
+		v.must(v.hear(message(raftpb.MsgVote, 2, term, 3, 2, 0), wire.Extra{Term: term}))
+		v.run(v.store, 100*time.Millisecond)
+		if len(v.sent) == 0 || v.sent[0].Raft.GetReject() != (term == 3) {
+			t.Errorf("asked for its vote in term %d, it sends %v", term, v.sent)
+		}
 	}
 }

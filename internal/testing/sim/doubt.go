@@ -1,16 +1,18 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
 )
 
-// RunWithCopies is Run, but most restarts are from a sound copy of the node's directory. Until it has caught up, such a node
-// counts toward a range's majority only if all voters are sound. All else must hold.
+// RunWithCopies is Run, but most restarts are from a sound copy of the node's directory, and so in doubt, as those after a power cut always are.
 func RunWithCopies(seed uint64, trace io.Writer) Result {
 	d := newDice(seed)
 	c := newCluster(d, drawProfile(d), trace)
@@ -18,12 +20,47 @@ func RunWithCopies(seed uint64, trace io.Writer) Result {
 	return c.result(seed, c.play)
 }
 
-func (n *node) startsInDoubt() bool {
-	if n.c.copies && n.boot > 1 && n.c.chance(0.7) {
-		n.c.count("start-from-copy")
-		n.doubted = true
+// An identityDisk is what a node's identity file says of its boots.
+type identityDisk struct {
+	history identity.History
+	doubted bool // A start has been in doubt, and the node has not caught up since.
+}
+
+// judgeStart does what a real node does with its token, once its log is open. It reports false if that retires the store.
+func (n *node) judgeStart(log *raftlog.Log) bool {
+	c := n.c
+	if c.copies && n.boot > 1 && c.chance(0.7) {
+		c.count("start-from-copy")
+		n.token = identity.StartToken{}
 	}
-	return n.doubted
+	history, err := n.history.EndedAt(uint64(log.Synced()))
+	if err = cmp.Or(err, n.token.Check(history)); err != nil {
+		if !n.wasPutBack {
+			c.violated(Durable, "%v takes its sound disk for an old one: %v", n.id, err)
+		}
+		c.count("old-disk-retired")
+		n.destroyed = true
+		return false
+	}
+	if len(history) > 0 && !n.token.Names(history) && len(c.nodes) > 1 {
+		c.count("start-in-doubt")
+		// Doubt would hide many a bug in what a power cut leaves of a disk, so a sound one is sometimes trusted.
+		n.doubted = !n.vouchedFor && (n.wasPutBack || !c.noisy || c.chance(0.7))
+	}
+	n.vouchedFor = false
+	n.history = history.Begin(uint64(n.boot))
+	n.token = identity.StartToken{Boot: n.history.Latest().Boot, Nonce: n.history.Latest().Nonce, Begun: true, Synced: uint64(log.Synced())}
+	return true
+}
+
+// snapshotDisk copies the node's blocks. putBack stops the node if it runs, and puts them in place of its own.
+func (n *node) snapshotDisk() (putBack func()) {
+	files, data, id := n.files.Clone(), n.data.Clone(), n.identityDisk
+	return func() {
+		n.stop(false)
+		n.c.tracef("%v has its blocks put back", n.id)
+		n.files, n.data, n.identityDisk, n.wasPutBack = files, data.Crash(nil), id, true
+	}
 }
 
 // doubts reports whether the node's replica of r is in doubt, or will be once it arrives.
@@ -35,9 +72,9 @@ func (n *node) doubts(r *rangeLedger) bool {
 	return !present || s.InDoubt || r.latest().Removed(s.ID)
 }
 
-// waitsOnCopy reports whether r needs a replica that is in doubt, and that replica a voter that cannot answer it.
-func (c *cluster) waitsOnCopy(op wire.Op, r *rangeLedger, since ranges.Generation) bool {
-	if !c.copies || c.hasMajorityOf(func(n *node) bool { return n.sound(op) && !n.doubts(r) }, r, since) {
+// waitsInDoubt reports whether r needs a replica that is in doubt, and that replica a voter that cannot answer it.
+func (c *cluster) waitsInDoubt(op wire.Op, r *rangeLedger, since ranges.Generation) bool {
+	if c.hasMajorityOf(func(n *node) bool { return n.sound(op) && !n.doubts(r) }, r, since) {
 		return false
 	}
 	voters := c.votersSince(r, since)
@@ -92,7 +129,7 @@ func (n *node) hasSoundEntry(r *rangeLedger, index ranges.Index, term ranges.Ter
 	return s.Applied >= index || (own == term && !slices.Contains(g.AllLost(), index))
 }
 
-// endDoubt does what a real node does. It also vouches for the copy, as its operator must, if one of its replicas
+// endDoubt does what a real node does. It also vouches for the disk, as its operator must, if one of its replicas
 // has no other voter to ask, waits for one that is gone for good, or has waited a minute for an entry that is.
 func (p *process) endDoubt() {
 	if !p.doubted {
@@ -110,7 +147,7 @@ func (p *process) endDoubt() {
 		p.noEntryLostAt = p.c.now
 	}
 	if lacksVoter || p.c.now-p.noEntryLostAt > time.Minute {
-		p.c.count("copy-trusted")
+		p.c.count("disk-trusted")
 		p.store.Trust()
 	}
 	p.doubted = !p.store.EndDoubt()

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// Only replicas that run 0.2.0 ask what this file answers, and some of them wait until it has. It goes with that version.
+
+// summedEntries is the most that such a replica asks for a checksum of.
+const summedEntries = 8
+
+// sumForOldPeer fills in the checksum of the entries that s asks about, if any.
+func (r *Replica) sumForOldPeer(s *wire.Sum) error {
+	s.After, s.Checksum = max(s.After, r.log.Truncated(), r.log.Lost(), s.Through-min(s.Through, summedEntries)), 0
+	for i := s.After; i < s.Through; i++ {
+		entries, err := r.log.Entries(i+1, i+2, 0)
+		if err != nil {
+			return err
+		}
+		s.Checksum = crc32.Update(s.Checksum, crc32.IEEETable, binary.LittleEndian.AppendUint64(nil, entries[0].GetTerm()))
+		s.Checksum = crc32.Update(s.Checksum, crc32.IEEETable, entries[0].Data)
+	}
+	return nil
+}
+
+// tellRemovedOldPeer answers a KindAskSum of term zero, with which a removed replica asks how the terms began.
+func (r *Replica) tellRemovedOldPeer(to ranges.Replica, asked wire.Sum) {
+	sum := &wire.Sum{After: asked.After, Through: r.state.Applied, Openings: string(r.state.Openings().Append(nil))}
+	r.env.Send(to.Node, wire.Message{Kind: wire.KindSum, Range: r.Range(), From: r.id, To: to.ID, Sum: sum})
+}
