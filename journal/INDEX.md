@@ -19,6 +19,7 @@ Written by `go run ./tools/journal`.
 - [Getting dead data off the disk](decisions/disk-use.md)
 - [`recover` takes a leftover without a span's keys for no copy](decisions/empty-leftovers.md)
 - [Even includes requests](decisions/even-requests.md)
+- [Every start is in doubt, unless a token shows that only the process restarted](decisions/every-start-is-in-doubt.md)
 - [A write applies exactly once](decisions/exactly-once.md)
 - [Keys expire by their range's own clock](decisions/expiry.md)
 - [When a read or a write fails](decisions/failed-io.md)
@@ -56,6 +57,7 @@ Written by `go run ./tools/journal`.
 - [A store that comes up empty in another's place is provisional](decisions/provisional-stores.md)
 - [Using etcd's Raft for 70,000 groups](decisions/raft-library.md)
 - [The Raft log](decisions/raft-log.md)
+- [A new range's ID is a hash](decisions/range-ids.md)
 - [What reads and applied writes cost in storage](decisions/read-and-apply-cost.md)
 - [Reads: lease or quorum](decisions/reads.md)
 - [Records, and other costs of the memtable](decisions/records.md)
@@ -109,14 +111,10 @@ Written by `go run ./tools/journal`.
 - [A bad block still costs its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
-- [A disk restored from a copy of its blocks votes, if no witness can be reached](bugs/copy-of-blocks-votes.md)
-- [A copied directory waits for the operator if another voter's last entry has rotted](bugs/copy-waits-for-a-rotten-entry.md)
-- [A copied directory can wait for a voter that runs 0.1.0](bugs/copy-waits-for-an-old-voter.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A flood on many connections holds up another client's new sessions (open)](bugs/flood-takes-the-turns.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
-- [A fork goes unnoticed if what would show it is gone](bugs/fork-beyond-comparison.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
@@ -125,7 +123,6 @@ Written by `go run ./tools/journal`.
 - [A key does not age while its range's nodes are down](bugs/keys-do-not-age-while-down.md)
 - [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
-- [Two stores that were named as lost go on serving](bugs/lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bugs/move-never-catches-up.md)
 - [Once, a restarted node's reports never reached a planner again](bugs/node-never-heard-again.md)
@@ -133,7 +130,6 @@ Written by `go run ./tools/journal`.
 - [A flood of new sessions at a node of 0.1.0 takes a small follower past its memory (open)](bugs/old-node-paces-no-sessions.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
-- [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bugs/recover-cannot-find-an-unknown-survivor.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
 - [An old client's first write in doubt waits at a follower that has restarted](bugs/retry-waits-at-a-restarted-follower.md)
@@ -141,7 +137,6 @@ Written by `go run ./tools/journal`.
 - [A very busy range that falls silent holds up its neighbours for a second (open)](bugs/silent-range-takes-the-credit.md)
 - [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
 - [A slow node keeps its leaders while its peers are busy](bugs/slow-node-among-busy-ones.md)
-- [A sound store can be set aside behind a leader that runs 0.1.0](bugs/sound-store-behind-an-old-leader.md)
 - [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
@@ -183,9 +178,12 @@ Written by `go run ./tools/journal`.
 - [A sound copy waits for ever for a voter that has been removed](bugs/copy-asks-only-voters-that-are-gone.md)
 - [A copy of a directory that 0.1.0 last ran votes](bugs/copy-from-the-first-version-votes.md)
 - [A copy from when a node was alone serves old values](bugs/copy-of-a-lone-node-serves.md)
+- [A disk restored from a copy of its blocks votes, if no witness can be reached](bugs/copy-of-blocks-votes.md)
 - [A copy that 0.1.0 left votes if it is written over the directory](bugs/copy-over-an-unsealed-directory-votes.md)
 - [A copied directory gave a range the ID of another, whose keys were then gone](bugs/copy-reuses-range-ids.md)
 - [A copied directory votes with a replica that it gained after the copy](bugs/copy-votes-with-a-later-replica.md)
+- [A copied directory waits for the operator if another voter's last entry has rotted](bugs/copy-waits-for-a-rotten-entry.md)
+- [A copied directory can wait for a voter that runs 0.1.0](bugs/copy-waits-for-an-old-voter.md)
 - [`KEYS` with a costly pattern keeps other clients out](bugs/costly-patterns.md)
 - [Two nodes that dialed each other at once could stay apart for good](bugs/crossed-dials-never-connect.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
@@ -236,6 +234,7 @@ Written by `go run ./tools/journal`.
 - [A follower never supported a leader that had just restarted](bugs/follower-never-supports-a-restarted-leader.md)
 - [A client with a password keeps all slots for handshakes](bugs/forged-retry-keeps-the-handshake-slots.md)
 - [A range forgets all its old sessions in one step](bugs/forgetting-sessions-stops-the-loop.md)
+- [A fork goes unnoticed if what would show it is gone](bugs/fork-beyond-comparison.md)
 - [A witness can follow the other side of a fork](bugs/fork-goes-unnoticed.md)
 - [A cluster whose history has forked is called healthy](bugs/fork-is-called-healthy.md)
 - [Without a suspect, a snapshot or a removal took a forked log unseen](bugs/fork-is-replaced-unseen.md)
@@ -313,6 +312,7 @@ Written by `go run ./tools/journal`.
 - [Routes with long keys take a node past its memory](bugs/long-routes-exhaust-memory.md)
 - [One missing, empty file made a node exit at every start](bugs/lost-format-marker-stops-a-node.md)
 - [One missing, empty file cost a node all of its data](bugs/lost-manifest-marker-costs-all-data.md)
+- [Two stores that were named as lost go on serving](bugs/lost-stores-go-on-serving.md)
 - [A clean stop lost a range's quiet time, if it came just after an election or a verify](bugs/lull-is-lost-at-a-stop.md)
 - [`backup` exits with 0 although its manifest went to another disk](bugs/manifest-on-another-disk.md)
 - [Thousands of clients, or a flood of lookups, collapse a cluster](bugs/many-clients-collapse.md)
@@ -362,6 +362,7 @@ Written by `go run ./tools/journal`.
 - [Once, a rebuilt span lacked more writes than the check allows](bugs/rebuilt-span-lacked-two-seconds.md)
 - [After an interrupted `recover --allow-empty`, the record said that nothing became empty](bugs/record-hides-an-emptied-span.md)
 - [`drover recover` cannot read a replica whose records are damaged](bugs/records-without-a-copy.md)
+- [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bugs/recover-cannot-find-an-unknown-survivor.md)
 - [`drover recover` uses nothing of a log with one bad sector](bugs/recover-drops-a-damaged-log.md)
 - [`recover` takes working ranges for dead if nodes join while it runs](bugs/recover-empties-a-range-that-has-moved.md)
 - [`drover recover` waited for ever on a full disk](bugs/recover-hangs-on-a-full-disk.md)
@@ -421,6 +422,7 @@ Written by `go run ./tools/journal`.
 - [A snapshot that arrived just as a log entry was found damaged crashed the node](bugs/snapshot-over-a-lost-entry-panics.md)
 - [A replica that was receiving a snapshot was elected, and served nothing](bugs/snapshot-receiver-is-elected.md)
 - [A snapshot of the left part replaced the last good copy of the right part](bugs/snapshot-replaces-last-copy-of-a-part.md)
+- [A sound store can be set aside behind a leader that runs 0.1.0](bugs/sound-store-behind-an-old-leader.md)
 - [A sound store was set aside if a snapshot or its removal came first](bugs/sound-store-is-replaced.md)
 - [A log that spares quiet ranges grows far past its limit](bugs/spared-log-passes-its-limit.md)
 - [A read-only client can make every later backup unrestorable](bugs/split-at-a-scan-bound.md)
