@@ -25,6 +25,7 @@ A returning zone counts only once its nodes have registered again, a moment afte
 | Refuse every such node | An existing cluster could not restart, and a lost variable would cost a range a voter |
 | **Refuse a new store, keep the listed zone for a known one, and accept what is listed already** | Chosen |
 
+`init` checks the founders against each other, since the first of them is compared with nobody when it registers.
 The planner also compares names without case or surrounding space, which mends existing clusters. Four nodes of 0.2.0 in `a`, `b`, `c` and `"a "` or `A` were upgraded one at a time, and then lost both nodes of `a` with no range down.
 With `""` or a tab in the name they upgraded too, and the first got a warning. Nodes without a zone make no range count as crowded, since they need not fail together.
 

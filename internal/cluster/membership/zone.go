@@ -39,15 +39,26 @@ func (r *List) CheckZone(token Token, contact Contact) error {
 		}
 	}
 	if i := slices.IndexFunc(others, func(m Member) bool { return ZoneKey(m.Zone) != "" }); zone == "" && i >= 0 {
-		return fmt.Errorf("this node has no --zone, but %v is in zone %q, so replicas could not be kept apart: give it its zone", others[i].ID, others[i].Zone)
+		return fmt.Errorf("this node has no --zone, but the one at %s is in zone %q, so replicas could not be kept apart: give it its zone", others[i].Addr, others[i].Zone)
 	}
 	if slices.ContainsFunc(others, func(m Member) bool { return strings.TrimSpace(m.Zone) == zone }) {
 		return nil
 	}
 	if i := slices.IndexFunc(others, func(m Member) bool { return ZoneKey(m.Zone) == ZoneKey(zone) }); i >= 0 {
-		return fmt.Errorf("--zone %q differs only in case from zone %q of %v: spell it the same, or choose another name", zone, others[i].Zone, others[i].ID)
+		return fmt.Errorf("--zone %q differs only in case from zone %q of the node at %s: spell it the same, or choose another name", zone, others[i].Zone, others[i].Addr)
 	}
 	return CheckZoneName(zone, r)
+}
+
+// CheckFounders is CheckZone for the nodes that are to found a cluster, whichever of them would come first.
+func CheckFounders(founders []Member) error {
+	for i, m := range founders {
+		others := List{Members: slices.Delete(slices.Clone(founders), i, i+1)}
+		if err := others.CheckZone(m.Token, m.Contact); err != nil {
+			return fmt.Errorf("%s: %w", m.Addr, err)
+		}
+	}
+	return nil
 }
 
 // ZoneWarning names the nodes that have no zone in a cluster where others have one. It is empty if there are none.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 func TestAClusterOfOneNodeHasNothingToWaitFor(t *testing.T) {
@@ -41,5 +42,16 @@ func TestANodeWithAnOddZoneSaysSoAndExits(t *testing.T) {
 		}
 		n.Zone = "b"
 		c.startNodes(n)
+	}
+}
+
+func TestInitIsRefusedIfTheFirstNodeLacksItsZone(t *testing.T) {
+	needsCores(t, 2)
+	c, err := localcluster.Start(testContext(t), localcluster.Options{Dir: t.TempDir(), Binary: localtest.Binary(t), Nodes: 3, Zones: []string{"", "b", "c"}})
+	if err == nil {
+		check(t, c.Close())
+	}
+	if err == nil || !strings.Contains(err.Error(), "has no --zone") {
+		t.Errorf("founding the cluster ended in %v", err)
 	}
 }
