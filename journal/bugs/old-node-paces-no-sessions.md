@@ -1,6 +1,6 @@
-# A flood of new sessions at a node of 0.1.0 takes a small follower past its memory (open)
+# A flood of new sessions at a node of 0.1.0 takes a small follower past its memory
 
-Status: open.
+**Ended by [running beside one release only](../decisions/one-release-back.md).** No node of 0.1.0 runs beside 0.3.0, and its test is gone. The rest is as it was written while the bug was open.
 
 It is what is left of [a flood of new sessions](new-sessions-pass-the-memory.md).
 

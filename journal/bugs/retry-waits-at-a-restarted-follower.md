@@ -1,6 +1,6 @@
 # An old client's first write in doubt waits at a follower that has restarted
 
-Status: open.
+**Ended by [running beside one release only](../decisions/one-release-back.md).** Every write has a stamp, and ages are gone. The rest is as it was written while the bug was open.
 
 **Open** only for a Go client of 0.1.0, or until the upgrade is finished.
 

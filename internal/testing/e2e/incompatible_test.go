@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
@@ -66,6 +68,32 @@ func TestARollingUpgradeFromTooFarBackIsRefused(t *testing.T) {
 			check(t, err)
 		})
 	}
+}
+
+// The Redis port of 0.2.0 remembers for a minute that its cluster took no stamps.
+func TestAnUpgradeCanFollowTheFinishOfTheLastAtOnce(t *testing.T) {
+	needsCores(t, 2)
+	first := localtest.BinaryAt(t, release.Of(version.V0_1))
+	u := upgrade{start(t, localcluster.Options{Binary: first}), localtest.OldBinary(t), localtest.Binary(t)}
+	const counters = 12
+	for i := range counters {
+		u.run("split", key(i))
+	}
+	u.install(u.old, u.Nodes()...)
+	db := redis.NewClient(&redis.Options{Addr: u.Node(0).RESP, MaxRetries: -1})
+	defer db.Close()
+	increment := func(want int64) {
+		for i := range counters {
+			if got, err := db.Incr(testContext(t), key(i)).Result(); err != nil || got != want {
+				t.Fatalf("%s is %d, and should be %d: %v", key(i), got, want, err)
+			}
+		}
+	}
+	increment(1)
+	u.run("upgrade", "finish")
+	u.install(u.current, u.others(u.Node(0))...)
+	u.wait("--even")
+	increment(2)
 }
 
 func TestAClientOfTheFirstVersionIsToldWhatToDo(t *testing.T) {
