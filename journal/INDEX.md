@@ -48,6 +48,7 @@ Written by `go run ./tools/journal`.
 - [Bounds for the whole node](decisions/node-bounds.md)
 - [Old disks](decisions/old-disks.md)
 - [The Redis port gives all libraries one final error](decisions/one-final-error.md)
+- [Run beside one release, and refuse every other build](decisions/one-release-back.md)
 - [Overload](decisions/overload.md)
 - [The pace of moves](decisions/pacing.md)
 - [Links that pause](decisions/paused-links.md)
@@ -126,13 +127,10 @@ Written by `go run ./tools/journal`.
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bugs/move-never-catches-up.md)
 - [Once, a restarted node's reports never reached a planner again](bugs/node-never-heard-again.md)
-- [A split that 0.1.0 leads forgets what was written to an empty range (open)](bugs/old-leaders-split-forgets-size.md)
-- [A flood of new sessions at a node of 0.1.0 takes a small follower past its memory (open)](bugs/old-node-paces-no-sessions.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
-- [An old client's first write in doubt waits at a follower that has restarted](bugs/retry-waits-at-a-restarted-follower.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [A very busy range that falls silent holds up its neighbours for a second (open)](bugs/silent-range-takes-the-credit.md)
 - [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
@@ -334,6 +332,8 @@ Written by `go run ./tools/journal`.
 - [An old disk wears away the evidence by restarting](bugs/old-disk-outboots-its-witness.md)
 - [After a refused `TxPipeline`, older go-redis returns the values of other keys](bugs/old-go-redis-shifts-replies.md)
 - [A heartbeat of an earlier boot made writes seem old](bugs/old-heartbeat-ages-writes.md)
+- [A split that 0.1.0 leads forgets what was written to an empty range](bugs/old-leaders-split-forgets-size.md)
+- [A flood of new sessions at a node of 0.1.0 takes a small follower past its memory](bugs/old-node-paces-no-sessions.md)
 - [`GETDEL` destroyed a value that was far longer than its node expected, or whose leader died](bugs/old-value-finds-no-room.md)
 - [One bit of the manifest or the journal costs all of a node's data](bugs/one-bit-costs-all-data.md)
 - [One bit in a record of the Raft log costs the store at a restart](bugs/one-bit-of-the-log-costs-the-store.md)
@@ -392,6 +392,7 @@ Written by `go run ./tools/journal`.
 - [A retired store whose `roster.json` is damaged cannot be recovered](bugs/retired-store-without-a-roster.md)
 - [A retired store cannot be recovered if no copy of the member list is left anywhere](bugs/retired-store-without-any-roster.md)
 - [A command that had been tried again could still undo the next one](bugs/retried-command-applies-again.md)
+- [An old client's first write in doubt waits at a follower that has restarted](bugs/retry-waits-at-a-restarted-follower.md)
 - [A callback of `Client.Start` that tried again could overflow its stack](bugs/retrying-callback-overflows-its-stack.md)
 - [A node that was down while its peers were replaced never comes back](bugs/returning-node-finds-nobody.md)
 - [One bad bit in `roster.json` stops a node for good, or spreads to all nodes](bugs/roster-bit.md)
