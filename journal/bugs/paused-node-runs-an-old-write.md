@@ -21,6 +21,7 @@ Commands that had been read already get no new time from an answer that is heard
 **What is left.** A shorter pause, a pause between the look and the send, and a machine that is frozen with its clock. The rest of a closed client's pipeline that was still in its own kernel
 arrives after the pause. The refusals ahead of it reset that connection, but only after a round trip.
 
-**The native port** has no need of this: a request carries its deadline, and a leader that was replaced commits nothing.
+**The native port** did not show this. A request carries its deadline, and a leader that was replaced commits nothing: a put that was cancelled at a paused leader undid a later one in none of three runs.
+By reading, one case is left. A client that cannot reach the leader sends its write through a follower, which is paused, and cancels it before its deadline. The follower can still forward it when it wakes. The call has ended as `ErrUnknown`, so that is true.
 
 **Test.** `TestANodeThatWakesRunsNoRedisWriteWhoseClientHasGivenUp` on real processes, `resp/pause_test.go`, and `TestAnAnswerThatIsHeardTooLateGivesTheCommandsBehindItNoMoreTime`.

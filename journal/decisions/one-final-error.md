@@ -67,4 +67,4 @@ The cost is that a client which looks like phpredis gets a reply outside the pro
 | `SET` | 88, 74, 103 | 78, 93, 99 |
 | `GET` | 704, 283, 825 | 577, 686, 692 |
 
-The runs differ more than the builds do.
+The runs differ more than the builds do. So they did for the port alone, in `BenchmarkPipeline`: 2,537, 2,792 and 2,264 ns before, and 2,383, 2,020 and 2,433 after.
