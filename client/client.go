@@ -17,8 +17,8 @@
 // # Expiry
 //
 // A key may have a time to live. It never expires before that has passed since the call began,
-// and never comes back once anyone has seen it expired. No wall clock matters. It may expire
-// late: by a second and 2.1%, and by more if its range changes leader (see docs/guarantees.md).
+// and never comes back once anyone has seen it expired. It ages while its nodes are down, and no
+// one wall clock matters. It may expire late, by a second and 0.1% (see docs/guarantees.md).
 // Increment keeps a key's time to live, and a put without one removes it.
 //
 // # Errors

@@ -1,8 +1,7 @@
-# A key does not age while its range's nodes are down
+# A key did not age while its range's nodes were down
 
-Status: open.
-
-**Open. No fix is possible within a node's directory.**
+**Fixed** by [receipts](../decisions/receipts.md), which trust one boot clock or a majority of wall clocks. The rest of this entry is from when it was thought impossible. Its proof holds, and
+assumes that no number of wall clocks may be trusted. The clone with a boot ID in common is now a stated assumption.
 
 **How it shows.** A review found it. A key has five minutes to live. All nodes are down for ten, and then it can still be read. [The promise](../../docs/guarantees.md#how-late-a-key-may-expire) allows that, but a lock or a login then outlasts its time.
 
@@ -18,4 +17,4 @@ And a range cannot wait for the one replica that knows more, if that is down.
 But a node must write nothing outside its `--dir`. The file stayed behind for every node for ever, it added a write to every sync of the log, and it staked "never early" on a file that the store does not own.
 That is worse than a lateness that the promise allows.
 
-**Test.** The script `outage_makes_no_key_late`, which is expected to fail. A process that dies alone loses its time in the same way, so the tests of the undone fix went with it.
+**Test.** The script `outage_makes_no_key_late`, which was expected to fail until the fix, and `TestKeysAgeInAnOutage`. A process that dies alone loses its time in the same way, so the tests of the undone fix went with it.

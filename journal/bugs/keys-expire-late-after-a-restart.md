@@ -15,3 +15,5 @@ A restart still loses up to 6 s, and [time in which no replica runs](keys-do-not
 **Test.** The scripts `restart_makes_no_key_late`, `lull_makes_no_key_early` and `lull_outlasts_restarts_and_splits`, and on a real process `TestAQuietRangeKeepsItsTimeThroughACrash`.
 
 A tester of the fix tried crashes, quick restarts, a verify and a reboot that set the clock back. No key was early, but [a clean stop could lose the lull](lull-is-lost-at-a-stop.md). No script failed if a replica trusted an outdated lull, so `outdated_lull_makes_no_key_early` now does.
+
+**Since then,** [receipts](../decisions/receipts.md) have replaced lulls. The scripts stay, and those that had "lull" in their names are renamed.

@@ -14,3 +14,5 @@
 **Test.** The scripts `crash_after_an_election_makes_no_key_late`, `lagging_leader_makes_no_key_late` and `told_lull_makes_no_key_early`.
 
 A tester of the fix compared 33,000 answers of `PTTL` with its own clock, amid kills, pauses, splits and `verify`, and found no key early. The first two scripts fail with their parts of the fix undone.
+
+**Since then,** [receipts](../decisions/receipts.md) have replaced lulls. The scripts stay, and those that had "lull" in their names are renamed.

@@ -11,3 +11,5 @@
 **Test.** `TestAQuietRangeKeepsItsTimeThroughQuickRestarts`.
 
 A tester stopped nodes under load before and after an upgrade was finished. No stop failed, and a key kept its time to live through a recovery.
+
+**Since then,** [receipts](../decisions/receipts.md) have replaced lulls. The scripts stay, and those that had "lull" in their names are renamed.

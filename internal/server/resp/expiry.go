@@ -8,8 +8,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// This file builds the commands that set or read a time to live. It is the only place
-// where the wall clock matters: an absolute time becomes a duration here, as the command is read.
+// This file builds the commands that set or read a time to live. An absolute time
+// becomes a duration here, by this node's wall clock, as the command is read.
 
 // The replies of TTL and the like that are not times.
 const (

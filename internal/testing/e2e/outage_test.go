@@ -50,6 +50,7 @@ func TestKeysAgeInAnOutage(t *testing.T) {
 				proxy.SetDateError(outage.errors[i])
 				if outage.reboot {
 					proxy.Reboot()
+					check(t, c.Node(i).LoseToken())
 				}
 			}
 			c.startNodes(c.Nodes()...)

@@ -77,7 +77,10 @@ func (p *Proxy) SetPinLimit(bytes int64) { p.change(func(f *faults) { f.PinLimit
 func (p *Proxy) LoseAppends(lose bool) { p.change(func(f *faults) { f.LoseAppends = lose }) }
 
 // SlowClock has the clock of the running node lose a share of the time that passes: 0 if it is sound, and 1 if it stands still.
-func (p *Proxy) SlowClock(share float64) { p.change(func(f *faults) { f.ClockLoses = share }) }
+// Its next start is a Reboot, since the clock of a new process has all that time back, which no clock of one boot would.
+func (p *Proxy) SlowClock(share float64) {
+	p.change(func(f *faults) { f.ClockLoses, f.Reboots = share, f.Reboots+1 })
+}
 
 // SetDateError puts the node's wall clock ahead by d, as far as the ageing of keys and of backups goes.
 func (p *Proxy) SetDateError(d time.Duration) { p.change(func(f *faults) { f.DateError = d }) }
