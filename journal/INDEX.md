@@ -121,7 +121,6 @@ Written by `go run ./tools/journal`.
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
-- [A key does not age while its range's nodes are down](bugs/keys-do-not-age-while-down.md)
 - [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
@@ -277,6 +276,7 @@ Written by `go run ./tools/journal`.
 - [A node deleted the last good copy of a range, on an old view of its voters](bugs/kept-files-go-on-an-old-view.md)
 - [`recover` from a kept member list bars the survivors of a later recovery](bugs/kept-list-forgets-survivors.md)
 - [`recover` from an old kept member list bars sound nodes that it has seen](bugs/kept-list-hides-newer-nodes.md)
+- [A key did not age while its range's nodes were down](bugs/keys-do-not-age-while-down.md)
 - [A key expired up to ten minutes late after a restart](bugs/keys-expire-late-after-a-restart.md)
 - [A key lost time if its next leader had lagged, or had crashed just after an election](bugs/keys-lose-time-that-was-measured.md)
 - [Keys that `recover` left unavailable were shown nowhere](bugs/keys-without-a-range-are-not-shown.md)
