@@ -85,6 +85,7 @@ func (s storedCluster) mustBeIn(c cluster) {
 }
 
 func TestStoredClustersOpenWhole(t *testing.T) {
+	needsCores(t, 2)
 	for _, s := range storedClusters {
 		t.Run(s.name, func(t *testing.T) {
 			c := start(t, localcluster.Options{Dir: s.unpack(t), Nodes: 4})
@@ -108,6 +109,7 @@ func TestStoredClustersOpenWhole(t *testing.T) {
 }
 
 func TestStoredBackupsRestoreWhole(t *testing.T) {
+	needsCores(t, 2)
 	for _, s := range storedClusters {
 		if s.backup {
 			t.Run(s.name, func(t *testing.T) {
