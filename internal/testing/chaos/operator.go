@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,11 +32,16 @@ var settings = [][2]string{{"dead-after", "12s"}, {"log-retention", "1MiB"}, {"s
 
 // bootstrap starts the first nodes, and returns when every range has three voters.
 func (r *run) bootstrap(ctx context.Context) error {
-	first := make([]slot, firstNodes)
+	first, addrs := make([]slot, firstNodes), make([]string, firstNodes)
 	for i := range first {
-		first[i] = slot(i)
+		first[i], addrs[i] = slot(i), r.nodes[i].Listen
 	}
-	if err := r.start(ctx, first...); err != nil {
+	// init needs an answer from all on its node's list. At later starts that has every slot again.
+	usual := r.nodes[0].Flags
+	r.nodes[0].Flags = append(slices.Clip(usual), "--join", strings.Join(addrs, ","))
+	err := r.start(ctx, first...)
+	r.nodes[0].Flags = usual
+	if err != nil {
 		return err
 	}
 	if _, err := r.nodes[0].Run(ctx, "init"); err != nil {
