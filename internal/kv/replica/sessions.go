@@ -76,7 +76,22 @@ func (r *Replica) swellsSessions(req *wire.Request) bool {
 	return req.Unanswered > 0 && r.sessionGap() != 0
 }
 
-// tellClock answers wire.AskClock. Only a session that is used from now on can get that stamp refused, and no sooner
+// answerClock answers wire.AskClock. A leader whose clock has lost time cannot tell how long ago it was last supported, so an answer
+// that nobody vouches for waits among the reads to be confirmed. Late voters would make that cost the write most of its time.
+func (r *Replica) answerClock(c call) {
+	resp := r.tellClock()
+	if resp.Code != wire.OK || r.lease.Load().holds(r.env.Now(), c.req.Voucher) || r.needsLateVoter() {
+		r.answer(c, resp)
+		return
+	}
+	r.count(&r.writes, c, -c.bytes())
+	c.recalled = &resp
+	r.count(&r.reads, c, c.bytes())
+	r.reads.calls = append(r.reads.calls, c)
+	r.schedule()
+}
+
+// tellClock returns the answer to wire.AskClock. Only a session that is used from now on can get that stamp refused, and no sooner
 // than retention later. The leader's estimate would do too, but could be hours ahead of the next leader's clock.
 func (r *Replica) tellClock() wire.Response {
 	now := r.env.Now()

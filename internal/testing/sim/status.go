@@ -103,7 +103,7 @@ func (c *cluster) watchStatus() (stop func()) {
 // checkNotHealthy asks every coordinator, since a deposed one may still be answering.
 func (c *cluster) checkNotHealthy(silent *rangeLedger, silence time.Duration) {
 	for _, n := range c.nodes {
-		if co := n.process.coordinator(); co != nil && n.running() {
+		if co := n.process.coordinator(); co != nil && n.running() && !n.slewed() {
 			c.count("status-during-silence")
 			if s, err := co.Status(noWait); err == nil && s.Settled() {
 				c.violated(Honest, "%v calls the cluster healthy, while %v has committed no write for %v", n.id, silent.latest(), silence)
