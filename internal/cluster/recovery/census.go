@@ -10,6 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
 )
 
@@ -63,6 +64,9 @@ func takeCensus(ctx context.Context, env Env, self string, req api.RecoverReques
 	}
 	slices.SortFunc(c.survivors, func(a, b nodeInfo) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
 	if err := c.askSilent(ctx, env, silent); err != nil {
+		return nil, err
+	}
+	if err := c.checkNoneStarts(ctx, env); err != nil {
 		return nil, err
 	}
 	if err := c.checkGiven(req.Given, self); err != nil {
@@ -148,6 +152,20 @@ func (c *census) askSilent(ctx context.Context, env Env, silent []string) error 
 		}
 	}
 	return err
+}
+
+// checkNoneStarts fails, for the moment, if a store that has not answered is in the middle of joining. It is
+// listed before its node runs it, and nodes that were waiting join as soon as there is a system range again.
+func (c *census) checkNoneStarts(ctx context.Context, env Env) error {
+	unheard := slices.DeleteFunc(slices.Clone(c.Members.Members), func(m membership.Member) bool {
+		return m.Retired || m.Removed || slices.Contains(c.Answer, m.ID) || slices.Contains(c.Retired, m.ID) || c.Bar.Bars(m.ID)
+	})
+	return env.Each(len(unheard), func(i int) error {
+		if hello, err := env.Hello(ctx, unheard[i].Addr); err == nil && hello.Token == unheard[i].Token {
+			return api.Errorf(api.Unavailable, "%v at %s is still joining: if that lasts, its log says why", unheard[i].ID, unheard[i].Addr)
+		}
+		return nil
+	})
 }
 
 // checkGiven fails if the command has reached a store of this cluster that the census has not.

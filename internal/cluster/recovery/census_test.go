@@ -220,3 +220,32 @@ func TestAReplicaThatAnEarlierRecoverySetAsideIsALeftover(t *testing.T) {
 		}
 	}
 }
+
+// A joiningNeighbour is a loneNode beside a wiped node, which has been listed and has yet to hear so.
+type joiningNeighbour struct{ loneNode }
+
+func (n joiningNeighbour) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {
+	if addr == "b" {
+		return coordinator.Hello{Token: 2}, nil
+	}
+	return n.loneNode.Hello(ctx, addr)
+}
+
+func (n joiningNeighbour) Call(ctx context.Context, addr string, req Request, timeout time.Duration) ([]byte, error) {
+	if addr == "b" {
+		return encode(nodeInfo{Self: membership.Member{Token: 2}})
+	}
+	return n.loneNode.Call(ctx, addr, req, timeout)
+}
+
+func TestAStoreThatIsJustJoiningIsWaitedForAndNotCalledSilent(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	for token, want := range map[membership.Token]api.Code{2: api.Unavailable, 3: api.Refused} {
+		list := membership.Alone(7, self).Next()
+		list.Register(token, membership.Contact{Addr: "b"})
+		env := joiningNeighbour{loneNode{t: t, info: nodeInfo{Self: self, Members: list, Addresses: []string{"b"}}}}
+		if _, err := takeCensus(t.Context(), env, "a", api.RecoverRequest{}); api.CodeOf(err) != want {
+			t.Errorf("with the token %d listed, the census ends in %v", token, err)
+		}
+	}
+}
