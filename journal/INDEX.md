@@ -362,6 +362,7 @@ Written by `go run ./tools/journal`.
 - [Once, a rebuilt span lacked more writes than the check allows](bugs/rebuilt-span-lacked-two-seconds.md)
 - [After an interrupted `recover --allow-empty`, the record said that nothing became empty](bugs/record-hides-an-emptied-span.md)
 - [`drover recover` cannot read a replica whose records are damaged](bugs/records-without-a-copy.md)
+- [`recover` called a node silent that was in the middle of joining](bugs/recover-calls-a-joining-node-silent.md)
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bugs/recover-cannot-find-an-unknown-survivor.md)
 - [`drover recover` uses nothing of a log with one bad sector](bugs/recover-drops-a-damaged-log.md)
 - [`recover` takes working ranges for dead if nodes join while it runs](bugs/recover-empties-a-range-that-has-moved.md)
