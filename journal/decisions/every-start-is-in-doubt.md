@@ -26,6 +26,21 @@ It also overlooked that a third case, a killed process, can be told from both, a
 - **Tokens are named after the store and its path.** Each start deletes those whose store neither runs nor is at that path. They lie in a directory that only their user can write. macOS has no tmpfs, so there a token also names the kernel's boot; that was compiled, and not run.
 - With five replicas, three undoubted voters would do in place of all four. Ranges have three, so that is not built.
 
+## What it costs
+Three idle nodes on one machine with four cores. Each figure is in milliseconds from the start of the process, for three runs. A reboot is a kill, and the deletion of the token. "Serve" means that a write has succeeded in every range, or in every tenth of 2,000.
+
+| Until | 0.2.0, killed | Killed | Rebooted |
+|---|---|---|---|
+| All three restart, and serve one range | 1,264, 1,295, 1,587 | 1,261, 1,270, 1,275 | 1,268, 1,272, 1,273 |
+| The same, with 2,000 ranges | | 2,111, 2,196, 2,281 | 2,187, 2,204, 2,286 |
+| One restarts, and passes `/readyz` | 41, 52, 52 | 37, 38, 38 | 133, 146, 159 |
+| The same, with 2,000 ranges | | 64, 67, 99 | 466, 601, 703 |
+| One restarts while another is down, and they serve | 3,269, 3,534, 3,568 | 3,260, 3,267, 3,487 | **Not until that returns, or `trust`** |
+| That node returns, and they serve | | | 297, 322, 1,234; with 2,000 ranges 1,172, 1,178, 1,250 |
+
+A whole cluster's restart costs nothing more, since the answers come while nodes wait out their old leases. The 3.3 s with a node down are that wait, and 2 s for the missing node to say what it has seen.
+A replica that waits asks each other voter every 300 ms. After a power cut of a site in which one of N machines is lost, 3 ranges in N wait for the operator; that is reasoned, not measured.
+
 ## What went
 A fork now takes `drover trust`, or a machine that is put back with its memory. One check is left: a replica compares terms, and how they began, with each leader and each snapshot.
 Deleted are the guards, the suspects, the checksums of entries, the waits before snapshots and removals, and the witnesses' comparing of each other's boots. The answers to 0.2.0's questions stay for one release, in `oldpeers.go`.
@@ -40,3 +55,7 @@ Doubt had been rare. Once every power cut of the simulator caused one, two bugs 
   The latest answers would not do, since the candidate's own term is among them.
 
 Doubt can also hide bugs in what a power cut leaves, so the simulator trusts three sound disks in ten at once.
+`chaos` reboots the machines in half of its power cuts, if no other node is away, and demands that each doubt ends unaided.
+
+**Tests.** The scripts `old_blocks_do_not_vote`, `old_blocks_revive_no_leader`, `power_cut_waits_for_all_voters` and `kill_serves_with_one_down`, and the kept bug `old-disk-votes`. On real processes, `TestForgetfulVoterFromABlockSnapshot`,
+`TestForgetfulVoterBesideItsToken`, `TestAPowerCutWithOneNodeDownWaitsForThatNode` and `TestARebootedNodeWaitsForTheMissingVoterUnlessItIsTrusted`.

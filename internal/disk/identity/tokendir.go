@@ -86,6 +86,13 @@ func OpenTokenDir(parent string) (d *TokenDir, err error) {
 	return &TokenDir{root, session}, nil
 }
 
+func (d *TokenDir) String() string {
+	if d == nil {
+		return "none"
+	}
+	return d.root.Name()
+}
+
 // Close leaves the tokens where they are.
 func (d *TokenDir) Close() {
 	if d != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
@@ -118,9 +119,10 @@ func (r *run) pick(rng *rand.Rand, n int) (picked []slot) {
 func (r *run) members() []slot { return r.scene().where(func(c condition) bool { return c.member }) }
 
 // killFor kills nodes and starts them again. In half the cases their disks stop
-// a moment earlier, so that they lose the log writes that a power cut would.
+// a moment earlier, so that they lose the log writes that a power cut would. In half of those their machines reboot.
 func (r *run) killFor(ctx context.Context, rng *rand.Rand, d time.Duration, at []slot) error {
-	if rng.IntN(2) == 0 {
+	powerCut := rng.IntN(2) == 0
+	if powerCut {
 		r.note("cut the power to %v for %.1fs", r.names(at), d.Seconds())
 		r.setDisk(faultinject.Disk{Stalled: true}, at...)
 		clock.Sleep(ctx, 200*time.Millisecond)
@@ -132,7 +134,39 @@ func (r *run) killFor(ctx context.Context, rng *rand.Rand, d time.Duration, at [
 	if err := r.pass(ctx, d); err != nil {
 		return err
 	}
+	if powerCut && rng.IntN(2) == 0 && !r.someoneIsAway() {
+		return r.reboot(ctx, at)
+	}
 	return r.start(ctx, at...)
+}
+
+// someoneIsAway reports whether a lasting fault would keep a voter from answering a node that starts in doubt.
+func (r *run) someoneIsAway() bool {
+	return len(r.scene().where(func(c condition) bool { return c.paused || c.cutOff })) > 0
+}
+
+// reboot starts nodes without their tokens. All voters are up, so no range is excused, and every doubt must end unaided.
+func (r *run) reboot(ctx context.Context, at []slot) error {
+	r.note("reboot %v", r.names(at))
+	for _, i := range at {
+		if err := r.nodes[i].LoseToken(); err != nil {
+			return err
+		}
+	}
+	began := r.now()
+	if err := r.start(ctx, at...); err != nil {
+		return err
+	}
+	ended, err := r.await(ctx, healTime, func() bool {
+		return !slices.ContainsFunc(at, func(i slot) bool {
+			id, _ := identity.Read(r.nodes[i].Dir) // A node that has yet to join has no doubt.
+			return !r.scene().nodes[i].started || id.Doubted
+		})
+	})
+	if err == nil && !ended {
+		r.violate(Heals, began, "one of %v is still in doubt, although all nodes are up", r.names(at))
+	}
+	return err
 }
 
 func (r *run) killOne(ctx context.Context, rng *rand.Rand) error {

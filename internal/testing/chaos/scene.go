@@ -130,7 +130,7 @@ func (s *scene) mayAnswer(d *ranges.Descriptor) bool {
 }
 
 // mayLead reports whether the node in slot a could hear from d's majorities. A
-// node that the scene does not know is given the benefit of the doubt.
+// node that the scene does not know is taken to be awake.
 func (s *scene) mayLead(a slot, d *ranges.Descriptor) bool {
 	awake := func(at slot) bool { return at == noSlot || (s.nodes[at].running && !s.nodes[at].paused) }
 	return awake(a) && d.Quorum(func(r ranges.Replica) bool {

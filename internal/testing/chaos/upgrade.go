@@ -98,7 +98,14 @@ func (r *run) install(ctx context.Context, rng *rand.Rand, i slot, program, name
 	if err := r.start(ctx, i); err != nil {
 		return err
 	}
-	_, err := r.await(ctx, 2*startGrace, func() bool { return r.scene().nodes[i].started })
+	_, err := r.await(ctx, 2*startGrace, func() bool {
+		if program == r.upgrade.current && r.someoneIsAway() { // The old program has left no token, and the operator knows the disk.
+			if _, err := n.Run(ctx, "trust", c.id.String()); err != nil {
+				return false
+			}
+		}
+		return r.scene().nodes[i].started
+	})
 	return err
 }
 
