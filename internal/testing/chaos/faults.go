@@ -28,6 +28,7 @@ var faults = []fault{
 	{"kill-all", (*run).killAll},
 	{"kill-planner", (*run).killPlanner},
 	{"pause", (*run).pause},
+	{"freeze", (*run).freeze},
 	{"partition", (*run).partition},
 	{"one-way", (*run).oneWay},
 	{"partial", (*run).partial},
@@ -190,18 +191,32 @@ func (r *run) killPlanner(ctx context.Context, rng *rand.Rand) error {
 	return r.killFor(ctx, rng, d, at)
 }
 
-// pause freezes a node for long enough to be replaced. It may then wake cut off
+// pause stops a node for long enough to be replaced. It may then wake cut off
 // from its peers, so that clients reach it before the news does.
 func (r *run) pause(ctx context.Context, rng *rand.Rand) error {
 	at, cutOff := r.pick(rng, 1), rng.IntN(2) == 0
+	return r.pauseNode(ctx, at, cutOff, false)
+}
+
+// freeze is a pause in which the node's clock stands still. It wakes cut off, and believes in its leases.
+func (r *run) freeze(ctx context.Context, rng *rand.Rand) error {
+	return r.pauseNode(ctx, r.pick(rng, 1), true, true)
+}
+
+func (r *run) pauseNode(ctx context.Context, at []slot, cutOff, withClock bool) error {
 	if len(at) == 0 || len(r.scene().where(func(c condition) bool { return c.paused })) > 0 {
 		return nil
 	}
-	r.note("pause %v for %v; wakes cut off: %v", r.names(at), pauseTime, cutOff)
+	r.note("pause %v for %v; wakes cut off: %v; with its clock: %v", r.names(at), pauseTime, cutOff, withClock)
 	i := at[0]
+	if withClock {
+		r.proxies[i].SlowClock(1)
+		clock.Sleep(ctx, 50*time.Millisecond) // For the node to hear of that.
+	}
 	r.wakeAt[i], r.joinAt[i] = r.now()+pauseTime, r.now()+pauseTime+2*time.Second
 	r.set(func(c *condition) { c.paused, c.cutOff = true, cutOff }, i)
 	r.nodes[i].Pause()
+	r.proxies[i].SlowClock(0) // It hears of that as it wakes.
 	return r.pass(ctx, 6*time.Second)
 }
 
