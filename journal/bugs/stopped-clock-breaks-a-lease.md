@@ -1,8 +1,7 @@
 # A leader whose clock stands still gives stale reads
 
-Status: open.
-
-**Open** for reads, and for writes without a stamp.
+**Fixed in 0.3.0.** [The asker's clock vouches for the lease](../decisions/vouched-reads.md), and a read that nobody vouches for is confirmed. Every write has a stamp. What is left is an assumption: a leader and its asker do not both lose time.
+The rest of this entry is from before, when we had overlooked that the asker has a clock too.
 
 **How it shows.** A leader is cut off, and its clock stops or runs far too slowly, as when a hypervisor freezes a guest with its clock. Another is elected, and the first still serves reads.
 
