@@ -85,6 +85,7 @@ Written by `go run ./tools/journal`.
 - [The status shows what was counted, and what has arrived](decisions/true-figures.md)
 - [Rolling upgrades](decisions/upgrades.md)
 - [Values: beside their keys, or separated](decisions/values.md)
+- [The asker's clock vouches for the lease](decisions/vouched-reads.md)
 - [A replica that has lost its data waits](decisions/waiting-replicas.md)
 - [Crowded ranges count against health, and zones' names are checked](decisions/zones-in-the-status.md)
 
@@ -137,7 +138,6 @@ Written by `go run ./tools/journal`.
 - [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
-- [A leader whose clock stands still gives stale reads](bugs/stopped-clock-breaks-a-lease.md)
 - [Two histories failed the check of linearizability, and were lost](bugs/two-histories-were-not-cleared.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
 
@@ -438,6 +438,7 @@ Written by `go run ./tools/journal`.
 - [Without the system range, `status` can omit an unfinished restore](bugs/status-omits-a-restore.md)
 - [SIGTERM dropped the replies to commands that it had applied](bugs/stop-drops-replies.md)
 - [A node that stops gave go-redis refusals that it does not retry](bugs/stop-is-taken-for-a-stream.md)
+- [A leader whose clock stands still gives stale reads](bugs/stopped-clock-breaks-a-lease.md)
 - [An increment applied twice after its client's clock had stood still](bugs/stopped-clock-repeats-a-write.md)
 - [A write applied twice if its client's clock stood still, and no other node showed that](bugs/stopped-clock-without-witness.md)
 - [A node that reached only one peer kept its ranges from repair](bugs/stranded-leader-blocks-repair.md)
