@@ -109,5 +109,5 @@ func seenLate(read *lincheck.Op, answered []*lincheck.Op, elections []election) 
 		}
 	}
 	i = slices.IndexFunc(answered, func(op *lincheck.Op) bool { return op.Call >= since })
-	return i >= 0 && read.Call > answered[i].Return+ttl+ttl/1000*21+time.Second
+	return i >= 0 && read.Call > answered[i].Return+ttl+ttl/1000+time.Second
 }

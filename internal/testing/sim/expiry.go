@@ -80,9 +80,12 @@ type life struct {
 	setFrom, setUpTo time.Duration // The write that gave the time to live applied between these.
 }
 
-// earliest is when l may first expire. Only boot clocks that gain more than a crystal does may bring that forward.
-func (c *cluster) earliest(l life) time.Duration {
-	return l.setFrom + l.ttl - l.ttl/1e6*time.Duration(max(c.profile.driftPPM-crystalPPM, 0))
+// earliest is when l may first expire.
+func (c *cluster) earliest(l life) time.Duration { return l.setFrom + c.leastLife(l.ttl) }
+
+// leastLife is ttl, unless the run's boot clocks may gain more than a crystal does. Then it is less by the excess.
+func (c *cluster) leastLife(ttl time.Duration) time.Duration {
+	return ttl - ttl/1e6*time.Duration(max(c.profile.driftPPM-crystalPPM, 0))
 }
 
 // expiry returns the end of l, at some moment up to by, as an operation that can delete no other value.

@@ -240,7 +240,7 @@ func (t *tally) judge(n *counter, value string, readAt time.Duration, warned boo
 	if err != nil || sum >= unit(len(n.writes)) {
 		c.violated(Recovers, "%q holds %q after %d writes", n.key, value, len(n.writes))
 	}
-	mayHaveExpired := n.ttl > 0 && c.now >= n.writes[0].start+n.ttl
+	mayHaveExpired := n.ttl > 0 && c.now >= n.writes[0].start+c.leastLife(n.ttl)
 	for i, op := range n.writes {
 		answer := op.firstAnswer()
 		switch times := sum / unit(i) % 10; {
