@@ -61,6 +61,7 @@ Written by `go run ./tools/journal`.
 - [A new range's ID is a hash](decisions/range-ids.md)
 - [What reads and applied writes cost in storage](decisions/read-and-apply-cost.md)
 - [Reads: lease or quorum](decisions/reads.md)
+- [Keys age by one boot clock, or by a majority of wall clocks](decisions/receipts.md)
 - [Records, and other costs of the memtable](decisions/records.md)
 - [Recovering from a lost majority](decisions/recover.md)
 - [Today's Redis clients, and a cursor for SCAN](decisions/redis-clients.md)
