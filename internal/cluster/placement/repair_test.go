@@ -115,3 +115,19 @@ func TestZonesThatAreApartStayApartHoweverUnequal(t *testing.T) {
 	m.settle(time.Hour)
 	m.wantZonesApart(1)
 }
+
+// Clients come in when the first range has its voters. The system range must have its own by then.
+func TestTheSystemRangeOfANewClusterGainsEachVoterFirst(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newModel(t, seed)
+		m.join(3)
+		m.create(1, 1<<10, on(1))
+		system, first := m.ranges[0], m.ranges[1]
+		for steps := 0; !first.Desc.Replicated(); steps++ {
+			m.step()
+			if len(first.Desc.Replicas) > system.Desc.Voters() || steps > 10_000 {
+				t.Fatalf("after %d steps, %v has overtaken %v, or is stuck", steps, first.Desc, system.Desc)
+			}
+		}
+	}
+}
