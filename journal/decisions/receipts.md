@@ -65,5 +65,13 @@ Three nodes on one machine, killed and not rebooted. One run each.
 **Costs.** By the encoding, a record of a range with deadlines grows by about 30 bytes, and its entry by 3 to 5. Each append there reads two clocks and allocates once. A new leader of such a range takes one more round trip before its first write,
 and may wait 2 s if its voters differ and a live one is silent. A boot clock may now gain only 0.05%, where it could gain 1%.
 
-Other ranges pay for decoding one entry's header in each append. The store's benchmark could not resolve that on a shared machine: a write to a busy range took 4,627 to 5,401 ns before (3 runs) and 5,162 to 6,088 after (4 runs),
-and one among many ranges 47,509 to 51,136 before and 41,051 to 46,025 after.
+Other ranges pay for decoding one entry's header in each append. The store's benchmark of plain writes ran four times each way, in turns, on a machine that was busy with other work. These are the lowest and highest, in ns.
+
+| | Before | After |
+|---|---|---|
+| Among many ranges | 47,509 to 53,718 | 41,051 to 46,025 |
+| Conditional | 36,133 to 47,690 | 46,619 to 55,581 |
+| To one busy range | 4,175 to 5,401 | 5,162 to 6,088 |
+| Alone | 23,477 to 27,175 | 26,797 to 32,121 |
+
+Three rows got slower and one faster, all by far more than that decoding can explain. So this settles nothing, and should be repeated on an idle machine.
