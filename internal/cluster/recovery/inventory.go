@@ -18,6 +18,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -48,7 +49,7 @@ type reader interface {
 	Scan(space engine.Space, span ranges.Span, visit func(key, value []byte) bool) error
 }
 
-// An Archive is kept data. See engine.Archive.
+// An Archive is kept data. See salvage.Archive.
 type Archive interface {
 	reader
 	Load() (map[engine.Home][]engine.Record, error)
@@ -219,7 +220,7 @@ func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (invento
 // noteDamage turns a failure to read a directory into a note if it is damage, which must not stand in the way
 // for ever. Any other failure may pass. It ends the recovery, which would give up for good what only these files hold.
 func (inv *inventory) noteDamage(dir, addr string, err error) error {
-	if errors.Is(err, engine.ErrAllLost) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, identity.ErrDamaged) {
+	if errors.Is(err, salvage.ErrAllLost) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, identity.ErrDamaged) {
 		inv.Notes = append(inv.Notes, fmt.Sprintf("%s at %s cannot be read: %v", dir, addr, err))
 	} else if err != nil {
 		return api.Errorf(api.Refused, "cannot read %s at %s, which may hold the best copy of some keys: %v; "+

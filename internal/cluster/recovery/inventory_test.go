@@ -13,6 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -72,7 +73,7 @@ func (h retiredHost) Unreadable(_ engine.Space, span ranges.Span) (ranges.Spans,
 // A recovery that does without a copy cannot be undone, and with --allow-empty leads to that copy's
 // deletion. So only damage is a reason to leave one out.
 func TestAnInventoryLeavesOutOnlyWhatIsDamaged(t *testing.T) {
-	_, noData := engine.OpenArchive(t.TempDir(), engine.Options{MemoryBytes: 16 << 20})
+	_, noData := salvage.OpenArchive(t.TempDir(), engine.Options{MemoryBytes: 16 << 20})
 	for name, test := range map[string]struct {
 		host   retiredHost
 		copies int

@@ -12,6 +12,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 var (
@@ -25,8 +27,6 @@ const (
 	keysPerRange = 570
 	hotKeys      = 1000
 )
-
-func loadKey(i int) []byte { return fmt.Appendf(nil, "shipment/%012d", i) }
 
 // A nodeLoad is one node's share of the grow run, without the node.
 type nodeLoad struct {
@@ -49,7 +49,7 @@ func isLed(key int) bool { return key/keysPerRange%3 == 0 }
 // put adds what applying one write adds: the pair, its session and the progress.
 func (l *nodeLoad) put(b *engine.Batch, i int) {
 	home := engine.Home{Space: l.space, Range: ranges.RangeID(i / keysPerRange)}
-	b.Add(engine.PutData, home, loadKey(i), l.value())
+	b.Add(engine.PutData, home, LoadKey(i), l.value())
 	b.Add(engine.PutRecord, home, fmt.Appendf(nil, "s%08d", rand.IntN(8)), l.noise[:12])
 	b.Add(engine.PutRecord, home, []byte("p"), l.noise[:24])
 }
@@ -62,7 +62,7 @@ func (l *nodeLoad) check(err error) {
 
 func (l *nodeLoad) copyRange() {
 	first := led() / keysPerRange * keysPerRange
-	view := l.db.CachedView(l.space, ranges.Span{Start: string(loadKey(first)), End: string(loadKey(first + keysPerRange))})
+	view := l.db.CachedView(l.space, ranges.Span{Start: string(LoadKey(first)), End: string(LoadKey(first + keysPerRange))})
 	defer view.Close()
 	stage := l.db.Stage(1)
 	l.check(view.Scan(func(key, value []byte) bool { return stage.Add(key, value) == nil }))
@@ -107,13 +107,13 @@ func (l *nodeLoad) run(d time.Duration, report func(name string, took []time.Dur
 	for range 2 {
 		buf := make([]byte, 0, 2048)
 		stream("get", 15_200, func() func() {
-			key := loadKey(led())
+			key := LoadKey(led())
 			return func() { _, _, err := l.db.Get(l.space, key, buf); l.check(err) }
 		})
 	}
 	stream("scan10", 600, func() func() {
 		first := led()
-		span, n := ranges.Span{Start: string(loadKey(first)), End: string(loadKey(first + keysPerRange))}, 0
+		span, n := ranges.Span{Start: string(LoadKey(first)), End: string(LoadKey(first + keysPerRange))}, 0
 		visit := func(_, _ []byte) bool { n++; return n < 10 }
 		return func() {
 			if !l.db.ScanCached(l.space, span, visit) {
@@ -140,7 +140,7 @@ func BenchmarkNodeLoad(b *testing.B) {
 	}
 	defer db.Close()
 	l := &nodeLoad{b: b, db: db, noise: make([]byte, 16<<20)}
-	l.space = commitStage(b, db, 1).Space
+	l.space = CommitStage(b, db, 1).Space
 	_, _ = rand.NewChaCha8([32]byte{}).Read(l.noise)
 	for _, key := range rand.Perm(*loadRanges * keysPerRange) {
 		batch := &engine.Batch{ReadHere: isLed(key)}

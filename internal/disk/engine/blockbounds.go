@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
 // A table's index has only some key between each two blocks, so Pebble reads a block to learn that a scan
@@ -69,7 +71,7 @@ func (*boundsCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error 
 }
 
 // A boundsFilter is a pebble.BlockPropertyFilter that skips the blocks that have no key in an interval.
-type boundsFilter interval
+type boundsFilter interval.Interval
 
 func (boundsFilter) Name() string { return blockBoundsName }
 
@@ -78,7 +80,7 @@ func (f boundsFilter) Intersects(property []byte) (bool, error) {
 		return true, nil
 	}
 	first, last, err := parseBounds(property)
-	return first < f.end && last >= asBound(f.start), err
+	return first < f.End && last >= asBound(f.Start), err
 }
 
 func parseBounds(b []byte) (first, last string, err error) {
@@ -94,3 +96,11 @@ func badBounds(b []byte) error {
 }
 
 func (boundsFilter) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return true, nil }
+
+// iterOptions are for an iterator that reads no block which is known to lie outside i.
+func iterOptions(i interval.Interval) *pebble.IterOptions {
+	return &pebble.IterOptions{
+		LowerBound: []byte(i.Start), UpperBound: []byte(i.End),
+		PointKeyFilters: []pebble.BlockPropertyFilter{boundsFilter(i), longBoundsFilter(i)},
+	}
+}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
 // The tables overlap and have indexes of two levels, so a block that was wrongly skipped would
@@ -65,9 +67,9 @@ func boundsHideNoKey(t *testing.T, parts, scans int) {
 	}
 	for range scans {
 		a, b := string(randomKey()), string(randomKey())
-		keys := interval{min(a, b), max(a, b) + "\x00"[:rng.IntN(2)]}
-		want := pairs(&pebble.IterOptions{LowerBound: []byte(keys.start), UpperBound: []byte(keys.end)})
-		if got := pairs(keys.iterOptions()); !slices.Equal(got, want) {
+		keys := interval.Of(min(a, b), max(a, b)+"\x00"[:rng.IntN(2)])
+		want := pairs(&pebble.IterOptions{LowerBound: []byte(keys.Start), UpperBound: []byte(keys.End)})
+		if got := pairs(iterOptions(keys)); !slices.Equal(got, want) {
 			t.Fatalf("%q: the %d pairs that were found are not the %d that it has", keys, len(got), len(want))
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 // Readers keep filling the row cache while their key is rewritten, and now and then
@@ -65,14 +66,14 @@ func TestCachedRowsAreNeverStale(t *testing.T) {
 // openWithRows stores long values of a and b, which are then in a file and cached.
 func openWithRows(t *testing.T, fs vfs.FS, value string) *engine.DB {
 	db, err := engine.Open("db", engine.Options{FS: fs, RowCacheBytes: 32 << 20})
-	must(t, err)
+	Must(t, err)
 	t.Cleanup(func() { db.Close() })
 	b := &engine.Batch{ReadHere: true}
 	b.Add(engine.PutData, engine.Home{Space: 1}, []byte("a"), []byte("first"+value))
 	b.Add(engine.PutData, engine.Home{Space: 1}, []byte("b"), []byte("second"+value))
 	seq := db.Write(b)
 	db.Flush()
-	eventually(t, "the flush", func() bool { return db.Durable() == seq })
+	Eventually(t, "the flush", func() bool { return db.Durable() == seq })
 	return db
 }
 
@@ -80,18 +81,18 @@ func TestScanFetchesNoCachedValue(t *testing.T) {
 	fs, value := vfs.NewMem(), strings.Repeat(".", 1000)
 	db := openWithRows(t, fs, value)
 	damage(t, fs, "second", ".blob")
-	expect(t, "scan", scan(t, db, 1, everything), "a=first"+value+" b=second"+value)
+	Expect(t, "scan", Scan(t, db, 1, Everything), "a=first"+value+" b=second"+value)
 }
 
 func TestScanIgnoresRowsCachedAfterItBegan(t *testing.T) {
 	value := strings.Repeat(".", 1000)
 	db := openWithRows(t, vfs.NewMem(), value)
-	must(t, db.Scan(1, everything, func(key, got []byte) bool {
+	Must(t, db.Scan(1, Everything, func(key, got []byte) bool {
 		if string(key) == "b" {
-			expect(t, "b", string(got), "second"+value)
+			Expect(t, "b", string(got), "second"+value)
 		}
-		write(db, engine.Home{Space: 1}, "b=later"+value)
-		load(t, db) // Waits for the commit.
+		Write(db, engine.Home{Space: 1}, "b=later"+value)
+		Load(t, db) // Waits for the commit.
 		return true
 	}))
 }
@@ -101,64 +102,64 @@ func TestGetCachedKnowsWhatWasWrittenOrReadHere(t *testing.T) {
 	all := func() string {
 		return getCached(db, 1, "a") + " " + getCached(db, 1, "b") + " " + getCached(db, 1, "c") + " " + getCached(db, 1, "d")
 	}
-	write(db, home, "b", "c=followed")
-	load(t, db) // Waits for the commit.
-	expect(t, "after the writes", all(), ">first missing unknown unknown")
+	Write(db, home, "b", "c=followed")
+	Load(t, db) // Waits for the commit.
+	Expect(t, "after the writes", all(), ">first missing unknown unknown")
 	get(t, db, 1, "c")
 	get(t, db, 1, "d")
-	expect(t, "after the reads", all(), ">first missing >followed missing")
-	write(db, home, "d=inserted")
-	load(t, db)
-	expect(t, "after an insert", all(), ">first missing >followed >inserted")
-	must(t, db.Close())
-	expect(t, "after Close", all(), "unknown unknown unknown unknown")
+	Expect(t, "after the reads", all(), ">first missing >followed missing")
+	Write(db, home, "d=inserted")
+	Load(t, db)
+	Expect(t, "after an insert", all(), ">first missing >followed >inserted")
+	Must(t, db.Close())
+	Expect(t, "after Close", all(), "unknown unknown unknown unknown")
 }
 
 func TestOnlyACachedViewSparesTheDisk(t *testing.T) {
 	fs, value := vfs.NewMem(), strings.Repeat(".", 1000)
 	db := openWithRows(t, fs, value)
-	cached, plain := db.CachedView(1, everything), db.View(1, everything)
+	cached, plain := db.CachedView(1, Everything), db.View(1, Everything)
 	damage(t, fs, "second", ".blob")
-	expect(t, "the cached view", collect(t, cached.Scan), "a=first"+value+" b=second"+value)
-	expect(t, "the other finds the damage", engine.IsDamaged(plain.Scan(func(_, _ []byte) bool { return true })), true)
+	Expect(t, "the cached view", Collect(t, cached.Scan), "a=first"+value+" b=second"+value)
+	Expect(t, "the other finds the damage", engine.IsDamaged(plain.Scan(func(_, _ []byte) bool { return true })), true)
 }
 
 func TestACachedViewIgnoresLaterRows(t *testing.T) {
 	value := strings.Repeat(".", 1000)
 	db := openWithRows(t, vfs.NewMem(), value)
-	view := db.CachedView(1, everything)
-	write(db, engine.Home{Space: 1}, "b=later"+value)
-	load(t, db) // Waits for the commit.
-	expect(t, "view", collect(t, view.Scan), "a=first"+value+" b=second"+value)
+	view := db.CachedView(1, Everything)
+	Write(db, engine.Home{Space: 1}, "b=later"+value)
+	Load(t, db) // Waits for the commit.
+	Expect(t, "view", Collect(t, view.Scan), "a=first"+value+" b=second"+value)
 }
 
 func TestAScanTeachesTheNextWhichKeysExist(t *testing.T) {
 	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
-	expect(t, "at first", scanCached(db, 1, everything)+" "+getCached(db, 1, "z"), "unknown unknown")
-	scan(t, db, 1, everything)
-	expect(t, "after a scan", scanCached(db, 1, everything)+" "+getCached(db, 1, "z"), "a=first b=second missing")
+	Expect(t, "at first", scanCached(db, 1, Everything)+" "+getCached(db, 1, "z"), "unknown unknown")
+	Scan(t, db, 1, Everything)
+	Expect(t, "after a scan", scanCached(db, 1, Everything)+" "+getCached(db, 1, "z"), "a=first b=second missing")
 
-	write(db, home, "a", "c=followed")
-	load(t, db) // Waits for the commit.
-	expect(t, "with a row missing", scanCached(db, 1, everything)+" "+getCached(db, 1, "c"), "unknown unknown")
-	scan(t, db, 1, everything)
-	expect(t, "after another scan", scanCached(db, 1, everything), "b=second c=followed")
+	Write(db, home, "a", "c=followed")
+	Load(t, db) // Waits for the commit.
+	Expect(t, "with a row missing", scanCached(db, 1, Everything)+" "+getCached(db, 1, "c"), "unknown unknown")
+	Scan(t, db, 1, Everything)
+	Expect(t, "after another scan", scanCached(db, 1, Everything), "b=second c=followed")
 
-	drop(db, home, everything)
-	load(t, db)
-	expect(t, "after a drop", scanCached(db, 1, everything), "unknown")
+	Drop(db, home, Everything)
+	Load(t, db)
+	Expect(t, "after a drop", scanCached(db, 1, Everything), "unknown")
 }
 
 // The row of a dropped key stays in the cache, and says nothing about whether the key index lists it.
 func TestAKeyThatIsWrittenAgainAfterADropIsListed(t *testing.T) {
 	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
-	drop(db, home, everything)
-	load(t, db) // Waits for the commit.
-	scan(t, db, 1, everything)
-	expect(t, "after the drop", scanCached(db, 1, everything), "")
-	write(db, home, "a=again")
-	load(t, db)
-	expect(t, "after the write", scanCached(db, 1, everything), "a=again")
+	Drop(db, home, Everything)
+	Load(t, db) // Waits for the commit.
+	Scan(t, db, 1, Everything)
+	Expect(t, "after the drop", scanCached(db, 1, Everything), "")
+	Write(db, home, "a=again")
+	Load(t, db)
+	Expect(t, "after the write", scanCached(db, 1, Everything), "a=again")
 }
 
 func TestASnapshotIsScannedFromMemoryAtOnce(t *testing.T) {
@@ -167,12 +168,12 @@ func TestASnapshotIsScannedFromMemoryAtOnce(t *testing.T) {
 	for i := range 1000 { // They fill several pages of the key index.
 		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
 	}
-	space := commitStage(t, db, 2, pairs...).Space
+	space := CommitStage(t, db, 2, pairs...).Space
 	for i := range len(pairs) - 10 {
 		span := ranges.Span{Start: pairs[i][:20], End: pairs[i+10][:20]}
-		expect(t, "ten pairs", scanCached(db, space, span), strings.Join(pairs[i:i+10], " "))
+		Expect(t, "ten pairs", scanCached(db, space, span), strings.Join(pairs[i:i+10], " "))
 	}
-	expect(t, "a long scan", scanCached(db, space, everything), "unknown")
+	Expect(t, "a long scan", scanCached(db, space, Everything), "unknown")
 }
 
 // One token moves among the keys, by batches that delete one key and put another. Meanwhile
@@ -201,11 +202,11 @@ func TestScansFromMemorySeeOneMoment(t *testing.T) {
 					runtime.Gosched()
 					return true
 				}
-				if db.ScanCached(1, everything, visit) {
+				if db.ScanCached(1, Everything, visit) {
 					fromMemory.Add(1)
 				} else {
 					tokens = nil
-					if db.Scan(1, everything, visit) != nil {
+					if db.Scan(1, Everything, visit) != nil {
 						t.Error("the scan failed")
 					}
 				}
@@ -220,7 +221,7 @@ func TestScansFromMemorySeeOneMoment(t *testing.T) {
 		move(i-1, i)
 		written.Store(uint64(i))
 		if i%2 == 0 {
-			must(t, db.CatchUp())
+			Must(t, db.CatchUp())
 		}
 	}
 	done.Store(true)
@@ -235,20 +236,20 @@ func TestAListOfKeysThatAWriteOvertookIsNotKept(t *testing.T) {
 		for i := range 4000 {
 			changes = append(changes, fmt.Sprint("z", i))
 		}
-		write(db, home, changes...)
-		must(t, db.CatchUp())
+		Write(db, home, changes...)
+		Must(t, db.CatchUp())
 		get(t, db, home.Space, "a")
 
 		var writer sync.WaitGroup
-		must(t, db.Scan(home.Space, ranges.Span{End: "b"}, func(_, _ []byte) bool {
+		Must(t, db.Scan(home.Space, ranges.Span{End: "b"}, func(_, _ []byte) bool {
 			writer.Go(func() {
-				write(db, home, "b=2")
+				Write(db, home, "b=2")
 				_ = db.CatchUp() // A failure shows below.
 			})
 			return true
 		}))
 		writer.Wait()
-		expect(t, "the new key", get(t, db, home.Space, "b"), ">2")
+		Expect(t, "the new key", get(t, db, home.Space, "b"), ">2")
 	}
 }
 
@@ -258,14 +259,14 @@ func TestWarmCachesASpanAndNoMore(t *testing.T) {
 	for i := range 1000 {
 		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
 	}
-	write(db, home, pairs...) // As a follower would.
-	write(db, home, pairs[95][:20]+"="+strings.Repeat(".", 2*engine.SmallValueBytes))
-	must(t, db.CatchUp())
+	Write(db, home, pairs...) // As a follower would.
+	Write(db, home, pairs[95][:20]+"="+strings.Repeat(".", 2*engine.SmallValueBytes))
+	Must(t, db.CatchUp())
 	span := func(from, to int) ranges.Span { return ranges.Span{Start: pairs[from][:20], End: pairs[to][:20]} }
 
 	db.Warm(1, span(90, 900), func() {})
 	for i := 100; i < 900; i += 10 {
-		eventually(t, "a scan from memory", func() bool { return scanCached(db, 1, span(i, i+10)) == strings.Join(pairs[i:i+10], " ") })
+		Eventually(t, "a scan from memory", func() bool { return scanCached(db, 1, span(i, i+10)) == strings.Join(pairs[i:i+10], " ") })
 	}
-	expect(t, "outside the span", getCached(db, 1, pairs[89][:20])+" "+getCached(db, 1, pairs[900][:20]), "unknown unknown")
+	Expect(t, "outside the span", getCached(db, 1, pairs[89][:20])+" "+getCached(db, 1, pairs[900][:20]), "unknown unknown")
 }

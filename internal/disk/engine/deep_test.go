@@ -9,20 +9,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 const deepKeys = 4000
 
-func deepPair(k int) string { return fmt.Sprintf("k%04d=%s", k, separatedValue) }
+func deepPair(k int) string { return fmt.Sprintf("k%04d=%s", k, SeparatedValue) }
 
 // overwriteSome flushes one key in every step, and returns what merging them down wrote.
 func overwriteSome(t *testing.T, db *engine.DB, home engine.Home, first, step int) (compactedBytes int64) {
 	before := db.CompactedBytesNow()
 	for k := first; k < deepKeys; k += step {
-		write(db, home, deepPair(k))
+		Write(db, home, deepPair(k))
 	}
-	must(t, db.FlushNow())
-	must(t, db.CompactNow())
+	Must(t, db.FlushNow())
+	Must(t, db.CompactNow())
 	return db.CompactedBytesNow() - before
 }
 
@@ -32,10 +33,10 @@ func TestASnapshotsValuesAreCopiedOnlyByTheirFirstCompaction(t *testing.T) {
 	for k := range deepKeys {
 		pairs = append(pairs, deepPair(k))
 	}
-	home := commitStage(t, db, 1, pairs...)
+	home := CommitStage(t, db, 1, pairs...)
 	overwriteSome(t, db, home, 0, 100)
 	for first := 1; first < 4; first++ {
-		if wrote := overwriteSome(t, db, home, first, 100); wrote > deepKeys*int64(len(separatedValue))/10 {
+		if wrote := overwriteSome(t, db, home, first, 100); wrote > deepKeys*int64(len(SeparatedValue))/10 {
 			t.Errorf("compaction %d wrote %d bytes", first+1, wrote)
 		}
 	}
@@ -45,16 +46,16 @@ func TestAViewOfManyFilesOfValuesTakesFewReads(t *testing.T) {
 	const files = 20
 	home := engine.Home{Space: 1}
 	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem()})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
 	for first := range files {
 		overwriteSome(t, db, home, first, files)
 	}
 	before, pairs := db.Metrics().FileReads, 0
-	view := db.View(home.Space, everything)
-	must(t, view.Scan(func(_, _ []byte) bool { pairs++; return true }))
-	must(t, view.Close())
-	expect(t, "pairs", pairs, deepKeys)
+	view := db.View(home.Space, Everything)
+	Must(t, view.Scan(func(_, _ []byte) bool { pairs++; return true }))
+	Must(t, view.Close())
+	Expect(t, "pairs", pairs, deepKeys)
 	if reads := db.Metrics().FileReads - before; reads > deepKeys/20 {
 		t.Errorf("%d pairs took %d reads", pairs, reads)
 	}
@@ -68,27 +69,27 @@ func TestMemtablesGrowOnlyWithBothMemoryAndDisk(t *testing.T) {
 		{16 * gib, tib, 512 * mib},
 		{64 * gib, 16 * tib, gib},
 	} {
-		expect(t, fmt.Sprint(c), engine.Options{MemoryBytes: c.memory, DiskBytes: c.disk}.MemtableBytes(), c.want)
+		Expect(t, fmt.Sprint(c), engine.Options{MemoryBytes: c.memory, DiskBytes: c.disk}.MemtableBytes(), c.want)
 	}
 }
 
 func TestTheRowCacheLendsMemoryWhileThereAreManyKeys(t *testing.T) {
 	var lent atomic.Int64
 	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem(), MemoryBytes: 4 << 20, RowCacheBytes: 3 << 19, OnLoan: lent.Store})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
 	home, key := engine.Home{Space: 1}, func(k int) string { return fmt.Sprintf("%0300d", k) }
 	const keys = 20_000
 	for k := range keys {
-		write(db, home, key(k)+"="+separatedValue)
+		Write(db, home, key(k)+"="+SeparatedValue)
 	}
-	must(t, db.FlushNow())
-	eventually(t, "every stripe has lent", func() bool {
-		expect(t, "a key", get(t, db, 1, key(rand.IntN(keys))), ">"+separatedValue)
+	Must(t, db.FlushNow())
+	Eventually(t, "every stripe has lent", func() bool {
+		Expect(t, "a key", get(t, db, 1, key(rand.IntN(keys))), ">"+SeparatedValue)
 		return lent.Load() == 3<<18
 	})
-	drop(db, home, everything)
-	must(t, db.FlushNow())
-	must(t, db.CompactNow())
-	eventually(t, "nearly all is taken back", func() bool { return lent.Load() <= 1<<16 })
+	Drop(db, home, Everything)
+	Must(t, db.FlushNow())
+	Must(t, db.CompactNow())
+	Eventually(t, "nearly all is taken back", func() bool { return lent.Load() <= 1<<16 })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 // A dirtyFS counts the bytes that have been written to its files, but not yet handed to the disk.
@@ -59,23 +60,23 @@ func (f *dirtyFile) SyncTo(length int64) (fullSync bool, err error) {
 func TestFilesAreNeverLeftDirty(t *testing.T) {
 	fs := &dirtyFS{FS: vfs.NewMem()}
 	db, err := engine.Open("db", engine.Options{FS: fs, MemoryBytes: 128 << 20})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
 	const keys = 12_000
 	value, stage := make([]byte, 1000), db.Stage(2)
 	for i := range keys {
-		must(t, stage.Add(fmt.Appendf(nil, "%08d", i), value))
+		Must(t, stage.Add(fmt.Appendf(nil, "%08d", i), value))
 	}
 	home, err := stage.Commit(nil)
-	must(t, err)
+	Must(t, err)
 	var b engine.Batch
 	for i := 0; i < keys; i += 2 {
 		b.Add(engine.PutData, home, fmt.Appendf(nil, "%08d", i), value)
 	}
 	db.Write(&b)
-	must(t, db.FlushNow())
-	must(t, db.CompactNow())
-	must(t, db.Close())
+	Must(t, db.FlushNow())
+	Must(t, db.CompactNow())
+	Must(t, db.Close())
 	if fs.written < 20<<20 || fs.most > 2<<20 || fs.dirty != 0 {
 		t.Fatalf("of %d bytes written, %d were dirty at once, and %d still are", fs.written, fs.most, fs.dirty)
 	}

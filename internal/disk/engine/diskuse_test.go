@@ -10,6 +10,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 var (
@@ -37,7 +39,7 @@ const keysPerLargeRange = 2500
 
 // pair returns a value that begins with its key.
 func (l *diskLoad) pair(i int) (key, value []byte) {
-	return loadKey(i), append(loadKey(i), l.value()...)
+	return LoadKey(i), append(LoadKey(i), l.value()...)
 }
 
 func (l *diskLoad) put(b *engine.Batch, i int) {
@@ -52,7 +54,7 @@ func (l *diskLoad) write(b *engine.Batch) {
 }
 
 func (l *diskLoad) span(r int) ranges.Span {
-	return ranges.Span{Start: string(loadKey(r * keysPerLargeRange)), End: string(loadKey((r + 1) * keysPerLargeRange))}
+	return ranges.Span{Start: string(LoadKey(r * keysPerLargeRange)), End: string(LoadKey((r + 1) * keysPerLargeRange))}
 }
 
 func (l *diskLoad) preload() {
@@ -103,7 +105,7 @@ func (l *diskLoad) phase(name string, d time.Duration, perS, drops int) {
 
 func (l *diskLoad) report(phase string) {
 	m, cpu, seconds := l.db.Metrics(), cpuTime(), time.Since(l.reportedAt).Seconds()
-	live := float64(len(l.held) * keysPerLargeRange * (1000 + 2*len(loadKey(0))))
+	live := float64(len(l.held) * keysPerLargeRange * (1000 + 2*len(LoadKey(0))))
 	fmt.Printf("%4.0fs %-7s live %5.0f disk %5.0f MB (%.2fx) reclaimable %5.0f, flushed %3.0f compacted %3.0f MB/s, %.2f cores %s\n",
 		time.Since(l.began).Seconds(), phase, live/1e6, float64(m.DiskBytes)/1e6, float64(m.DiskBytes)/live, float64(m.DeadBytes)/1e6,
 		float64(m.FlushedBytes-l.metrics.FlushedBytes)/1e6/seconds, float64(m.CompactedBytes-l.metrics.CompactedBytes)/1e6/seconds,
@@ -113,14 +115,14 @@ func (l *diskLoad) report(phase string) {
 
 // BenchmarkDiskUse prints the size of the files as it goes. Use -benchtime 1x.
 func BenchmarkDiskUse(b *testing.B) {
-	engine.UseRealTimes(b)
+	UseRealTimes(b)
 	db, err := engine.Open(b.TempDir(), engine.Options{MemoryBytes: int64(*diskShare * (1 << 30))})
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer db.Close()
 	l := &diskLoad{nodeLoad: nodeLoad{b: b, db: db, noise: make([]byte, 16<<20)}, held: rand.Perm(int(4375 * *diskShare))}
-	l.space, l.initial, l.began, l.reportedAt = commitStage(b, db, 1).Space, len(l.held), time.Now(), time.Now()
+	l.space, l.initial, l.began, l.reportedAt = CommitStage(b, db, 1).Space, len(l.held), time.Now(), time.Now()
 	_, _ = rand.NewChaCha8([32]byte{}).Read(l.noise)
 	l.preload()
 	l.report("preload")

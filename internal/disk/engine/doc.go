@@ -18,7 +18,7 @@
 //   - Keep the Raft log of every batch after Durable, and replay it after a crash. The engine
 //     has no write-ahead log of its own.
 //   - Stop writing while Backlog is large, since Write never refuses.
-//   - Call Salvage before each Open. A salvage is the recovery from damage: it takes out the damaged
+//   - Call salvage.Run before each Open. A salvage is the recovery from damage: it takes out the damaged
 //     files, and the replicas that cannot be read without them.
 //
 // # Where things are
@@ -29,5 +29,8 @@
 //	view.go, stage.go     the reading of a snapshot, and its ingestion
 //	spread.go             the rate limit on flushes and compactions
 //	reclaimer.go          compactions that free disk space
-//	scrub.go, salvage.go  the search for damage, and the recovery from it
+//	keys.go               the layout of Pebble's keys
+//
+// The search for damage is package scrub, and the recovery from it package salvage. They see the engine
+// only through scrub.go and offline.go, which a change of the layout or of the journal must keep true.
 package engine

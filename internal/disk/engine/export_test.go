@@ -1,50 +1,14 @@
 package engine
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"sync"
-	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
-
-var realWaits = [...]time.Duration{surveyGap, leavingFor, blobRewriteAge, roomCheckGap}
-
-func shortenWaits() {
-	surveyGap, leavingFor, blobRewriteAge, roomCheckGap = 50*time.Millisecond, 200*time.Millisecond, 0, 200*time.Millisecond
-}
-
-func init() {
-	shortenWaits()
-	readPauses, retryPause = make([]time.Duration, len(readPauses)), time.Millisecond
-	outagePause = 0
-}
-
-// UseRealTimes undoes the shortening of waits until t ends.
-func UseRealTimes(t testing.TB) {
-	surveyGap, leavingFor, blobRewriteAge, roomCheckGap = realWaits[0], realWaits[1], realWaits[2], realWaits[3]
-	t.Cleanup(shortenWaits)
-}
-
-// FlushNow flushes without the pause that Flush keeps, and waits for it. A flush that it gives
-// up on may still use Pebble, so it counts as a caller, for which Close waits.
-func (db *DB) FlushNow() error {
-	db.callers.Add(1)
-	return db.unlessWedged(func() error {
-		defer db.leave()
-		return db.flush()
-	})
-}
-
-// CompactNow moves everything to the lowest level.
-func (db *DB) CompactNow() error {
-	return db.unlessWedged(func() error { return db.pebble.Compact(context.Background(), []byte{0}, []byte{0xff}, false) })
-}
 
 // Shape says where the bytes are, in MB.
 func (db *DB) Shape() (s string) {
@@ -66,9 +30,6 @@ func (db *DB) AllAtTheBottom() bool {
 		return section != metaSection
 	})
 }
-
-// DeadValueBytes returns what rewrites of blob files have yet to free.
-func (db *DB) DeadValueBytes() int64 { return summarize(db.pebble.Metrics()).deadValueBytes }
 
 // AwaitIdle waits until the DB has nothing left to do, or the DB has stopped.
 func (db *DB) AwaitIdle() {
@@ -119,22 +80,8 @@ func (db *DB) IngestedAtTheBottom() uint64 {
 	return levels[len(levels)-1].TablesIngested
 }
 
-// ScrubNow checks every file at full speed.
-func (db *DB) ScrubNow() error {
-	db.scrubber.bytesPerS.Store(1 << 60)
-	return db.unlessWedged(func() error { return db.scrubPass(0) })
-}
-
 // CachesRows reports whether db has a row cache.
 func (db *DB) CachesRows() bool { return db.opts.RowCacheBytes > 0 }
-
-// Blame returns a report of damage, which may name its file.
-func Blame(path string, named bool) error {
-	if !named {
-		path = ""
-	}
-	return &damageError{path, pebble.ErrCorruption}
-}
 
 // CatchUp waits until the batches so far have been committed.
 func (db *DB) CatchUp() error { return db.catchUp() }
@@ -169,38 +116,4 @@ func (db *DB) OldTables() (n int) {
 		}
 	}
 	return n
-}
-
-// AddTable writes pairs to a closed DB, as one table. Those of version 0.1.0 have no bounds of blocks.
-func AddTable(dir string, opts Options, space Space, pairs map[string]string, withBounds bool) error {
-	return editClosed(dir, opts, withBounds, func(p *pebble.DB) (err error) {
-		b := p.NewBatch() // Single writes could be spread over several memtables.
-		for key, value := range pairs {
-			err = errors.Join(err, b.Set(appendDataKey(nil, space, key), []byte(value), nil))
-		}
-		return errors.Join(err, b.Commit(pebble.NoSync), p.Flush())
-	})
-}
-
-// CompactWithoutBounds moves everything in a closed DB to the lowest level, as version 0.1.0 would.
-func CompactWithoutBounds(dir string, opts Options) error {
-	return editClosed(dir, opts, false, func(p *pebble.DB) error {
-		return p.Compact(context.Background(), appendPrefix(nil, 1, metaSection), []byte{0xff}, false)
-	})
-}
-
-func editClosed(dir string, opts Options, withBounds bool, edit func(*pebble.DB) error) error {
-	db := newDB(dir, opts.withDefaults())
-	defer db.cache.Unref()
-	options := db.pebbleOptions()
-	options.FS, options.EventListener, options.Experimental.SpanPolicyFunc = opts.FS, nil, nil
-	options.DisableAutomaticCompactions = true
-	if !withBounds {
-		options.BlockPropertyCollectors = nil
-	}
-	p, err := pebble.Open(dir, options)
-	if err != nil {
-		return err
-	}
-	return errors.Join(edit(p), p.Close())
 }

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 // An ioFault is one way for a disk to fail.
@@ -98,7 +100,7 @@ type failingDisk struct {
 
 func newFailingDisk(mem *vfs.MemFS) *failingDisk {
 	d := &failingDisk{mem: mem}
-	d.FS = hooked(linksUnder{mem, &d.cloning}, func(op errorfs.Op) error {
+	d.FS = Hooked(LinksUnder{FS: mem, Mu: &d.cloning}, func(op errorfs.Op) error {
 		if name := opNames[op.Kind]; name != "write" && name != "pread" { // A failingFile has these.
 			return d.inject(diskOp{name, op.Path, op.Offset})
 		}

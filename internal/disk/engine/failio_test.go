@@ -14,6 +14,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 )
 
@@ -64,16 +65,16 @@ var ioWorks = map[string]func(*trial){
 	"scan": func(r *trial) {
 		r.change(9, 11) // These are merged in from the overlay.
 		r.arm()
-		r.compare(func(e engine.Engine, out *strings.Builder) error { return e.Scan(2, everything, printPairs(out)) })
+		r.compare(func(e engine.Engine, out *strings.Builder) error { return e.Scan(2, Everything, printPairs(out)) })
 	},
 	"measure": func(r *trial) {
 		r.arm()
 		r.compare(func(e engine.Engine, out *strings.Builder) error {
-			return e.Measure(2, everything, func(key []byte, n int) bool { return printPairs(out)(key, fmt.Append(nil, n)) })
+			return e.Measure(2, Everything, func(key []byte, n int) bool { return printPairs(out)(key, fmt.Append(nil, n)) })
 		})
 	},
 	"view": func(r *trial) {
-		views := map[engine.Engine]engine.View{r.db: r.db.View(2, everything), r.model: r.model.View(2, everything)}
+		views := map[engine.Engine]engine.View{r.db: r.db.View(2, Everything), r.model: r.model.View(2, Everything)}
 		defer views[r.db].Close()
 		r.change(1, 4)
 		r.flushAndCompact()
@@ -94,7 +95,7 @@ var ioWorks = map[string]func(*trial){
 	"rewrite": func(r *trial) { r.arm(); r.change(99, 2); r.flushAndCompact() },
 	"drop": func(r *trial) {
 		b := &engine.Batch{}
-		b.Drop(trialHome(1+r.shape%3), everything)
+		b.Drop(trialHome(1+r.shape%3), Everything)
 		r.arm()
 		r.write(b)
 		r.flushAndCompact()
@@ -132,8 +133,8 @@ func newTrial(t *testing.T, shape int) *trial {
 	r := &trial{t: t, shape: shape, disk: newFailingDisk(vfs.NewCrashableMem()), model: memengine.New()}
 	r.db = open(t, r.disk)
 	for id := range ranges.RangeID(3) {
-		commitStage(t, r.db, id+1)
-		commitStage(t, r.model, id+1)
+		CommitStage(t, r.db, id+1)
+		CommitStage(t, r.model, id+1)
 	}
 	for _, every := range []int{1, 99} {
 		r.change(every, 99)
@@ -146,7 +147,7 @@ func newTrial(t *testing.T, shape int) *trial {
 		r.note(r.db.FlushNow())
 		r.write(b)
 	}
-	must(t, errors.Join(r.err, r.db.Close()))
+	Must(t, errors.Join(r.err, r.db.Close()))
 	r.model.Persist(r.model.Written())
 	return r
 }
@@ -256,7 +257,7 @@ func (r *trial) note(err error) (ok bool) {
 // remember adds the model's contents to what a restart may find.
 func (r *trial) remember() {
 	var contents strings.Builder
-	must(r.t, readAll(r.model, &contents))
+	Must(r.t, readAll(r.model, &contents))
 	r.states = append(r.states, trialState{r.model.Written(), contents.String()})
 }
 
@@ -299,8 +300,8 @@ func (r *trial) flushAndCompact() {
 // ingest fills a space that lies between two others, as when snapshots end out of order.
 func (r *trial) ingest() {
 	stage, modelStage := r.db.Stage(4), r.model.Stage(4)
-	later := commitStage(r.t, r.db, 5)
-	commitStage(r.t, r.model, 5)
+	later := CommitStage(r.t, r.db, 5)
+	CommitStage(r.t, r.model, 5)
 	b := &engine.Batch{}
 	b.Add(engine.PutData, trialHome(3), trialKey(0), nil)
 	b.Add(engine.PutData, later, trialKey(0), nil)
@@ -309,13 +310,13 @@ func (r *trial) ingest() {
 
 	fill := func(s engine.Stage) error {
 		for i := range 30 {
-			_ = s.Add(trialKey(i), []byte(separatedValue)) // Commit returns the first error.
+			_ = s.Add(trialKey(i), []byte(SeparatedValue)) // Commit returns the first error.
 		}
 		_, err := s.Commit([]engine.Record{{Name: []byte("born")}})
 		return err
 	}
 	without := r.model.Clone()
-	must(r.t, fill(modelStage))
+	Must(r.t, fill(modelStage))
 	r.remember()
 	r.arm()
 	if r.note(fill(stage)) {
@@ -328,7 +329,7 @@ func (r *trial) ingest() {
 // compare requires the model's answer, or an error and no more than a part of that answer.
 func (r *trial) compare(read func(engine.Engine, *strings.Builder) error) {
 	var got, want strings.Builder
-	must(r.t, read(r.model, &want))
+	Must(r.t, read(r.model, &want))
 	complete := r.note(read(r.db, &got))
 	r.require(strings.HasPrefix(want.String(), got.String()) && (!complete || got.Len() == want.Len()), "a read gave the wrong answer")
 }
@@ -351,7 +352,7 @@ func readAll(e engine.Engine, out *strings.Builder) error {
 	err := readRecords(e, out)
 	for space := engine.Space(1); space <= 5 && err == nil; space++ {
 		fmt.Fprintln(out, "space", space)
-		err = e.Scan(space, everything, printPairs(out))
+		err = e.Scan(space, Everything, printPairs(out))
 	}
 	return err
 }
@@ -361,13 +362,13 @@ func readAll(e engine.Engine, out *strings.Builder) error {
 func TestAPowerCutDuringAStartIsNotDamage(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	db := open(t, disk)
-	write(db, engine.Home{Space: 1}, "k=v")
-	must(t, db.Close())
+	Write(db, engine.Home{Space: 1}, "k=v")
+	Must(t, db.Close())
 
 	var cuts []*vfs.MemFS
 	luck := rand.New(rand.NewPCG(1, 1))
-	must(t, open(t, hooked(disk, func(op errorfs.Op) error {
-		for i := 0; i < 20 && isSync(op); i++ {
+	Must(t, open(t, Hooked(disk, func(op errorfs.Op) error {
+		for i := 0; i < 20 && IsSync(op); i++ {
 			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: luck}))
 		}
 		return nil
@@ -375,8 +376,8 @@ func TestAPowerCutDuringAStartIsNotDamage(t *testing.T) {
 
 	for _, cut := range cuts {
 		db, err := engine.Open("db", engine.Options{FS: cut, MustExist: true})
-		must(t, err)
-		expect(t, "the key", get(t, db, 1, "k"), ">v")
-		must(t, db.Close())
+		Must(t, err)
+		Expect(t, "the key", get(t, db, 1, "k"), ">v")
+		Must(t, db.Close())
 	}
 }

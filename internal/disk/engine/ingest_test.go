@@ -12,20 +12,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 // overtaken returns a stage whose space lies between those of two replicas. Both
 // have taken writes since it began, and those are in the lowest level.
 func overtaken(t *testing.T, db *engine.DB, keys int, value string) (first engine.Home, arriving engine.Stage, last engine.Home) {
-	first, arriving, last = commitStage(t, db, 1), db.Stage(2), commitStage(t, db, 3)
+	first, arriving, last = CommitStage(t, db, 1), db.Stage(2), CommitStage(t, db, 3)
 	for i := range keys {
 		pair := fmt.Sprintf("k%05d=%s", i, value)
-		write(db, first, pair)
-		write(db, last, pair)
+		Write(db, first, pair)
+		Write(db, last, pair)
 	}
-	must(t, db.FlushNow())
-	must(t, db.CompactNow())
-	must(t, arriving.Add([]byte("k"), []byte("v")))
+	Must(t, db.FlushNow())
+	Must(t, db.CompactNow())
+	Must(t, arriving.Add([]byte("k"), []byte("v")))
 	return first, arriving, last
 }
 
@@ -41,7 +42,7 @@ func TestAFailedReadDuringAnIngestionLosesNoKey(t *testing.T) {
 			var reads atomic.Int64
 			var badSector atomic.Pointer[errorfs.Op]
 			disk := vfs.NewCrashableMem()
-			db, err := engine.Open("db", engine.Options{FS: hooked(disk, func(op errorfs.Op) error {
+			db, err := engine.Open("db", engine.Options{FS: Hooked(disk, func(op errorfs.Op) error {
 				if op.Kind != errorfs.OpFileReadAt || !failing.Load() || strings.Contains(op.Path, "staging") {
 					return nil
 				}
@@ -53,7 +54,7 @@ func TestAFailedReadDuringAnIngestionLosesNoKey(t *testing.T) {
 				}
 				return nil
 			})})
-			must(t, err)
+			Must(t, err)
 			first, arriving, last := overtaken(t, db, keys, strings.Repeat("v", 100))
 			failing.Store(true)
 			_, _ = arriving.Commit(nil) // It may fail, and may stop the DB.
@@ -62,7 +63,7 @@ func TestAFailedReadDuringAnIngestionLosesNoKey(t *testing.T) {
 
 			db = open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 			for _, home := range []engine.Home{first, last} {
-				expect(t, "keys after a restart", strings.Count(scan(t, db, home.Space, everything), "="), keys)
+				Expect(t, "keys after a restart", strings.Count(Scan(t, db, home.Space, Everything), "="), keys)
 			}
 		})
 	}
@@ -72,30 +73,30 @@ func TestAFailedReadDuringAnIngestionLosesNoKey(t *testing.T) {
 // that has been cut off and dropped. It would free nothing, and be due again at once.
 func TestAnIdleStoreStopsRewritingAfterAnIngestion(t *testing.T) {
 	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem()})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
-	first, arriving, _ := overtaken(t, db, 1500, separatedValue)
+	first, arriving, _ := overtaken(t, db, 1500, SeparatedValue)
 	_, err = arriving.Commit(nil)
-	must(t, err)
-	drop(db, first, everything)
-	must(t, db.FlushNow())
-	must(t, db.CompactNow())
-	eventually(t, "no dead value is left to rewrite", func() bool { return db.DeadValueBytes() == 0 })
+	Must(t, err)
+	Drop(db, first, Everything)
+	Must(t, db.FlushNow())
+	Must(t, db.CompactNow())
+	Eventually(t, "no dead value is left to rewrite", func() bool { return db.DeadValueBytes() == 0 })
 }
 
 func TestASnapshotThatWasOvertakenGoesStraightToTheLowestLevel(t *testing.T) {
 	db := open(t, vfs.NewMem())
 	_, arriving, _ := overtaken(t, db, 100, "v")
 	_, err := arriving.Commit(nil)
-	must(t, err)
-	expect(t, "tables ingested into the lowest level", db.IngestedAtTheBottom(), 3)
+	Must(t, err)
+	Expect(t, "tables ingested into the lowest level", db.IngestedAtTheBottom(), 3)
 }
 
 // Pebble does not notice every failed read, so any later edit might lose keys.
 func TestNoManifestEditFollowsAFailedRead(t *testing.T) {
 	var failed atomic.Bool
 	var edits atomic.Int64
-	db := open(t, hooked(separated(t), func(op errorfs.Op) error {
+	db := open(t, Hooked(separated(t), func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") {
 			failed.Store(true)
 			return syscall.ENOMEM
@@ -104,11 +105,11 @@ func TestNoManifestEditFollowsAFailedRead(t *testing.T) {
 		}
 		return nil
 	}))
-	write(db, engine.Home{Space: 1}, "k00=new")
-	must(t, db.FlushNow())
+	Write(db, engine.Home{Space: 1}, "k00=new")
+	Must(t, db.FlushNow())
 	db.AwaitIdle()
 	_, _, err := db.Get(1, []byte("k01"), nil)
-	expect(t, "the read fails, and not as damage", errors.Is(err, syscall.ENOMEM) && !engine.IsDamaged(err), true)
+	Expect(t, "the read fails, and not as damage", errors.Is(err, syscall.ENOMEM) && !engine.IsDamaged(err), true)
 	_ = db.CompactNow() // It reads no blob file.
-	expect(t, "edits", edits.Load(), 0)
+	Expect(t, "edits", edits.Load(), 0)
 }

@@ -74,3 +74,8 @@ func dataBounds(space Space, span ranges.Span) (lower, upper []byte) {
 func recordBounds(home Home) (lower, upper []byte) {
 	return appendRecordKey(nil, home, nil), appendRecordKey(nil, Home{home.Space, home.Range + 1}, nil)
 }
+
+// padded returns key with zeros after it, if it lacks a whole prefix.
+func padded(key []byte) []byte {
+	return append(slices.Clip(key), make([]byte, max(prefixBytes-len(key), 0))...)
+}

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
 // A block whose bounds are cut short has a second property, which is as small however long its keys are:
@@ -58,7 +60,7 @@ func (c *longBoundsCollector) FinishDataBlock(buf []byte) ([]byte, error) {
 }
 
 // A longBoundsFilter is a boundsFilter for the property.
-type longBoundsFilter interval
+type longBoundsFilter interval.Interval
 
 func (longBoundsFilter) Name() string { return longBoundsName }
 
@@ -70,7 +72,7 @@ func (f longBoundsFilter) Intersects(property []byte) (bool, error) {
 	if width <= 0 {
 		return false, badBounds(property)
 	}
-	endsAtFirst := digest([]byte(f.end)) == string(property[:digestBytes])
+	endsAtFirst := digest([]byte(f.End)) == string(property[:digestBytes])
 	if endsAtFirst || n == 0 {
 		return !endsAtFirst, nil
 	}
@@ -78,8 +80,8 @@ func (f longBoundsFilter) Intersects(property []byte) (bool, error) {
 		return uint64(len(key)) >= n && digest([]byte(key[:n])) == string(property[digestBytes:2*digestBytes])
 	}
 	first, last, err := parseBounds(property[2*digestBytes+width:])
-	endsBefore := hasPrefix(f.end) && first >= f.end[n:]
-	startsAfter := hasPrefix(f.start) && last < asBound(f.start[n:])
+	endsBefore := hasPrefix(f.End) && first >= f.End[n:]
+	startsAfter := hasPrefix(f.Start) && last < asBound(f.Start[n:])
 	return !endsBefore && !startsAfter, err
 }
 

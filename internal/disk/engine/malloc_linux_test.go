@@ -14,15 +14,16 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 // residentBytes returns the memory that the process holds, apart from files and Go's garbage.
 func residentBytes(t *testing.T) int64 {
 	debug.FreeOSMemory()
 	status, err := os.ReadFile("/proc/self/status")
-	must(t, err)
+	Must(t, err)
 	kib, err := strconv.ParseInt(string(regexp.MustCompile(`RssAnon:\s*(\d+)`).FindSubmatch(status)[1]), 10, 64)
-	must(t, err)
+	Must(t, err)
 	return kib << 10
 }
 
@@ -40,14 +41,14 @@ func TestTheBlockCacheKeepsItsSizeWhicheverThreadsFillIt(t *testing.T) {
 	const keys = 3 * cacheBytes / valueBytes
 	key := func(i int) []byte { return fmt.Appendf(nil, "%09d", i) }
 	db, err := engine.Open(t.TempDir(), engine.Options{MemoryBytes: cacheBytes})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
 	stage := db.Stage(2)
 	for i := range keys {
-		must(t, stage.Add(key(i), make([]byte, valueBytes)))
+		Must(t, stage.Add(key(i), make([]byte, valueBytes)))
 	}
 	home, err := stage.Commit(nil)
-	must(t, err)
+	Must(t, err)
 
 	before, read := residentBytes(t), make(chan error)
 	for range 6 {
@@ -60,7 +61,7 @@ func TestTheBlockCacheKeepsItsSizeWhicheverThreadsFillIt(t *testing.T) {
 			read <- err
 			<-t.Context().Done()
 		}()
-		must(t, <-read)
+		Must(t, <-read)
 	}
 	if grown := residentBytes(t) - before; grown > 2*cacheBytes {
 		t.Errorf("a cache of %d MiB takes %d", cacheBytes>>20, grown>>20)

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
 // The mirror is a second copy of every record, in the meta section. A replica's own records share their
@@ -22,7 +24,7 @@ import (
 // stampKey also begins the mirror's keys. It precedes markerKey, since readMarker takes any later key for that.
 var stampKey = append(appendPrefix(nil, 0, metaSection), "again"...)
 
-var wholeMirror = interval{string(mirrorKey([]byte(allKeys.start))), string(markerKey)}
+var wholeMirror = interval.Of(string(mirrorKey([]byte(interval.All.Start))), string(markerKey))
 
 // mirrorKey returns where the mirror has what is under a record's key.
 func mirrorKey(key []byte) []byte { return slices.Concat(stampKey, key) }
@@ -81,7 +83,7 @@ func (db *DB) renewMirror() {
 
 // mirrorChanges adds to b what would make the mirror equal to the records.
 func (db *DB) mirrorChanges(b *pebble.Batch) error {
-	it, err := db.pebble.NewIter(wholeMirror.iterOptions())
+	it, err := db.pebble.NewIter(iterOptions(wholeMirror))
 	if err != nil {
 		return err
 	}
@@ -109,11 +111,11 @@ func (db *DB) mirrorChanges(b *pebble.Batch) error {
 	return closeIter(it, err)
 }
 
-// readMirror returns the mirror's records as puts, or nothing if it is stale or cannot be read.
-func (o *original) readMirror(pages uint32) (map[Home][]Op, error) {
+// ReadMirror returns the mirror's records as puts, or nothing if it is stale beside j. It reads through scan.
+func ReadMirror(j Journal, scan func(interval.Interval, func(key, value []byte) error) error) (map[Home][]Op, error) {
 	var stamp, marker []byte
 	puts := map[Home][]Op{}
-	err := o.scan(interval{string(stampKey), string(markerKey) + "\x00"}, nil, func(key, value []byte) error {
+	err := scan(interval.Of(string(stampKey), string(markerKey)+"\x00"), func(key, value []byte) error {
 		switch own := bytes.TrimPrefix(key, stampKey); {
 		case len(own) == 0:
 			stamp = bytes.Clone(value)
@@ -125,15 +127,12 @@ func (o *original) readMirror(pages uint32) (map[Home][]Op, error) {
 		}
 		return nil
 	})
-	if err != nil && !o.explains(err) {
-		return nil, err
-	}
 	var batches uint64
 	if len(marker) == 8 {
 		batches = binary.BigEndian.Uint64(marker)
 	}
-	if err != nil || !bytes.Equal(stamp, stampOf(batches, pages)) {
-		return nil, nil
+	if err != nil || !bytes.Equal(stamp, stampOf(batches, j.read.pages)) {
+		return nil, err
 	}
 	return puts, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 const pastKeys = 48
@@ -108,7 +109,7 @@ func TestEveryKindOfReadSeesOneRecentMoment(t *testing.T) {
 	for k := 1; k < pastKeys; k += 2 {
 		pairs = append(pairs, pastKey(k)+"="+pastValue(1))
 	}
-	home := commitStage(t, db, 2, pairs...)
+	home := CommitStage(t, db, 2, pairs...)
 
 	var written atomic.Int64
 	written.Store(1)
@@ -127,20 +128,20 @@ func TestEveryKindOfReadSeesOneRecentMoment(t *testing.T) {
 		})
 	}
 
-	view, viewed := db.CachedView(home.Space, everything), 1
+	view, viewed := db.CachedView(home.Space, Everything), 1
 	for i := 2; i < len(p) && !t.Failed(); i++ {
 		db.Write(p.batch(i, home))
 		written.Store(int64(i))
 		if i%5 == 0 {
-			load(t, db) // Waits for the commit.
+			Load(t, db) // Waits for the commit.
 		}
 		if i%20 == 0 {
 			db.Flush()
 			r := &reading{to: pastKeys}
-			must(t, view.Scan(r.visit))
-			must(t, view.Close())
+			Must(t, view.Scan(r.visit))
+			Must(t, view.Close())
 			p.check(t, "CachedView", r, viewed, viewed)
-			view, viewed = db.CachedView(home.Space, everything), i
+			view, viewed = db.CachedView(home.Space, Everything), i
 		}
 	}
 }

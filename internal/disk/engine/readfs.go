@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
 )
 
 // This file decides what a failed read means, before Pebble sees it:
@@ -20,48 +21,10 @@ import (
 // stops the DB, which then writes nothing more to the manifest. A file that cannot
 // be opened is only an error for the caller. See journal/decisions/failed-io.md.
 
-// readPauses come before the second and later attempts at a read. Their sum is the longest
-// outage that costs nothing. Their number keeps a disk that fails reads at random, even one
-// in three, from restarting its node. Tests shorten them.
-var readPauses = []time.Duration{
-	0, 0, time.Millisecond, time.Millisecond, 2 * time.Millisecond,
-	4 * time.Millisecond, 8 * time.Millisecond, 32 * time.Millisecond, 63 * time.Millisecond,
-}
-
-// retryRead calls read until it gives an answer, or has had all its attempts. The
-// end of a file and its absence are answers.
-func retryRead[T any](read func() (T, error)) (T, error) {
-	result, err := read()
-	for _, pause := range readPauses {
-		if err == nil || errors.Is(err, io.EOF) || isMissing(err) {
-			break
-		}
-		time.Sleep(pause)
-		result, err = read()
-	}
-	return result, err
-}
-
-// insist is retryRead for a read whose failure is damage. A salvage believes that only if the read fails
-// again after the disk has been seen to work: an outage may have ended just before that.
-func insist[T any](db *DB, read func() (T, error)) (T, error) {
-	result, err := retryRead(read)
-	if isUnreadable(err) && db.checkDisk != nil && db.checkDisk() == nil {
-		return retryRead(read)
-	}
-	return result, err
-}
-
-// isUnreadable reports whether err says that the disk has lost the bytes. File systems
-// give EBADMSG for a bad checksum of their own, and a device ENODATA for a bad sector.
-func isUnreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA)
-}
-
 // checkReadable reports a file as damaged if err, which retries did not end, says
 // that it is unreadable. It returns the error for the caller.
 func (fs *carefulFS) checkReadable(name string, err error) error {
-	if isUnreadable(err) && !fs.isStaged(name) {
+	if dbfiles.IsUnreadable(err) && !fs.isStaged(name) {
 		return fs.db.reportDamage(name, err)
 	}
 	return err
@@ -71,7 +34,7 @@ func (fs *carefulFS) checkReadable(name string, err error) error {
 func (fs *carefulFS) isStaged(name string) bool { return fs.PathBase(fs.PathDir(name)) == stagingDir }
 
 func (fs *carefulFS) List(dir string) ([]string, error) {
-	return retryRead(func() ([]string, error) { return fs.FS.List(dir) })
+	return dbfiles.RetryRead(func() ([]string, error) { return fs.FS.List(dir) })
 }
 
 // GetDiskUsage hides a failure, which Pebble would report as one of a compaction, and so stop the
@@ -88,8 +51,8 @@ func (fs *carefulFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func (fs *carefulFS) Stat(name string) (vfs.FileInfo, error) {
-	info, err := retryRead(func() (vfs.FileInfo, error) { return fs.FS.Stat(name) })
-	if !isTable(name) && !isBlob(name) {
+	info, err := dbfiles.RetryRead(func() (vfs.FileInfo, error) { return fs.FS.Stat(name) })
+	if !dbfiles.IsTable(name) && !dbfiles.IsBlob(name) {
 		return info, err // It may be a directory.
 	}
 	return info, fs.checkReadable(name, err)
@@ -97,18 +60,18 @@ func (fs *carefulFS) Stat(name string) (vfs.FileInfo, error) {
 
 // openForReading is Open without the search for damage that Pebble would overlook.
 func (fs *carefulFS) openForReading(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := insist(fs.db, func() (vfs.File, error) { return fs.FS.Open(name, opts...) })
+	file, err := dbfiles.Insist(fs.db.inspector, func() (vfs.File, error) { return fs.FS.Open(name, opts...) })
 	if err != nil {
 		return nil, fs.checkReadable(name, err)
 	}
 	// Pebble leaks a file whose Stat fails, so that is done here.
-	info, err := retryRead(file.Stat)
+	info, err := dbfiles.RetryRead(file.Stat)
 	if err != nil {
 		_ = file.Close()
 		return nil, fs.checkReadable(name, err)
 	}
 	file = meteredFile{file, fs.db}
-	if isTable(name) || isBlob(name) {
+	if dbfiles.IsTable(name) || dbfiles.IsBlob(name) {
 		file = fs.db.readahead.Wrap(file, info.Size())
 	}
 	return &readFile{file, name, info, fs}, nil
@@ -138,7 +101,7 @@ type readFile struct {
 }
 
 func (f *readFile) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := insist(f.fs.db, func() (int, error) { return f.File.ReadAt(p, offset) })
+	n, err := dbfiles.Insist(f.fs.db.inspector, func() (int, error) { return f.File.ReadAt(p, offset) })
 	if errors.Is(err, io.EOF) && n < len(p) && !f.fs.isStaged(f.name) {
 		// Only tables and blob files are read in this way, and never past their end.
 		return n, f.fs.db.reportDamage(f.name, io.ErrUnexpectedEOF)
@@ -147,7 +110,7 @@ func (f *readFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *readFile) Read(p []byte) (int, error) {
-	n, err := insist(f.fs.db, func() (int, error) {
+	n, err := dbfiles.Insist(f.fs.db.inspector, func() (int, error) {
 		n, err := f.File.Read(p)
 		if n > 0 {
 			return n, nil // The next call meets the error again, if it lasts.
@@ -170,7 +133,7 @@ func (f *readFile) check(err error) error {
 	switch {
 	case err == nil || errors.Is(err, io.EOF) || f.fs.isStaged(f.name):
 		return err
-	case isUnreadable(err):
+	case dbfiles.IsUnreadable(err):
 		return f.fs.db.reportDamage(f.name, err)
 	}
 	return f.fs.db.fail(fmt.Errorf("read %s: %w", f.name, err))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 // A stock is 64 replicas of 1 MB in one space, whose files a test weighs.
@@ -41,31 +42,31 @@ func newStock(t *testing.T) *stock {
 			s.put(stockKey(r, n), "first")
 		}
 	}
-	must(t, s.db.FlushNow())
-	must(t, s.db.CompactNow())
+	Must(t, s.db.FlushNow())
+	Must(t, s.db.CompactNow())
 	return s
 }
 
 func (s *stock) put(key, value string) {
 	s.values[key] = key + value
-	for write(s.db, stockHome, key+"="+key+value+stockPadding); s.db.Backlog() > 1<<20; {
+	for Write(s.db, stockHome, key+"="+key+value+stockPadding); s.db.Backlog() > 1<<20; {
 		time.Sleep(time.Millisecond)
 	}
 }
 
 func (s *stock) dropHalf() {
 	for r := 0; r < stockRanges; r += 2 {
-		drop(s.db, stockHome, stockSpan(r))
+		Drop(s.db, stockHome, stockSpan(r))
 		for n := range stockKeys {
 			delete(s.values, stockKey(r, n))
 		}
 	}
-	must(s.t, s.db.FlushNow())
+	Must(s.t, s.db.FlushNow())
 }
 
 func (s *stock) fileBytes() (total int64) {
 	names, err := s.fs.List("db")
-	must(s.t, err)
+	Must(s.t, err)
 	for _, name := range names {
 		info, err := s.fs.Stat("db/" + name)
 		if err != nil {
@@ -82,14 +83,14 @@ func (s *stock) shrinks(times float64) {
 	live := float64(len(s.values) * stockValueBytes)
 	var files float64
 	defer func() { s.t.Logf("the files are %.2f times the data", files/live) }()
-	eventually(s.t, "the space comes back", func() bool { files = float64(s.fileBytes()); return files <= times*live })
+	Eventually(s.t, "the space comes back", func() bool { files = float64(s.fileBytes()); return files <= times*live })
 	good := 0
-	must(s.t, s.db.Scan(stockHome.Space, everything, func(key, value []byte) bool {
-		expect(s.t, string(key), string(value), s.values[string(key)]+stockPadding)
+	Must(s.t, s.db.Scan(stockHome.Space, Everything, func(key, value []byte) bool {
+		Expect(s.t, string(key), string(value), s.values[string(key)]+stockPadding)
 		good++
 		return true
 	}))
-	expect(s.t, "pairs", good, len(s.values))
+	Expect(s.t, "pairs", good, len(s.values))
 }
 
 func TestAnIdleStoreGivesBackTheSpaceOfDroppedReplicas(t *testing.T) {
@@ -100,19 +101,19 @@ func TestAnIdleStoreGivesBackTheSpaceOfDroppedReplicas(t *testing.T) {
 
 func TestSpaceComesBackAfterARestart(t *testing.T) {
 	s := newStock(t)
-	view := s.db.View(stockHome.Space, everything) // It keeps the space until the restart.
+	view := s.db.View(stockHome.Space, Everything) // It keeps the space until the restart.
 	s.dropHalf()
-	must(t, s.db.Close())
-	must(t, view.Close())
+	Must(t, s.db.Close())
+	Must(t, view.Close())
 	s.db = open(t, s.fs)
 	s.shrinks(1.5)
 }
 
 func TestDiskUseIsKnownAfterARestart(t *testing.T) {
 	s := newStock(t)
-	must(t, s.db.Close())
+	Must(t, s.db.Close())
 	s.db = open(t, s.fs)
-	eventually(t, "disk use includes the values", func() bool {
+	Eventually(t, "disk use includes the values", func() bool {
 		m := s.db.Metrics()
 		return m.LiveBytes > 10<<20 && m.DiskBytes >= m.LiveBytes
 	})
@@ -120,12 +121,12 @@ func TestDiskUseIsKnownAfterARestart(t *testing.T) {
 
 func TestAViewKeepsWhatIsReclaimedAroundIt(t *testing.T) {
 	s := newStock(t)
-	view, compacted := s.db.View(stockHome.Space, stockSpan(0)), s.db.Metrics().Compactions
-	before := collect(t, view.Scan)
+	view, Compacted := s.db.View(stockHome.Space, stockSpan(0)), s.db.Metrics().Compactions
+	before := Collect(t, view.Scan)
 	s.dropHalf()
-	eventually(t, "the drops are pushed down", func() bool { return s.db.Metrics().Compactions > compacted && s.db.AllAtTheBottom() })
-	expect(t, "the view is unchanged", collect(t, view.Scan) == before, true)
-	must(t, view.Close())
+	Eventually(t, "the drops are pushed down", func() bool { return s.db.Metrics().Compactions > Compacted && s.db.AllAtTheBottom() })
+	Expect(t, "the view is unchanged", Collect(t, view.Scan) == before, true)
+	Must(t, view.Close())
 	s.shrinks(1.5)
 }
 
@@ -133,25 +134,25 @@ func TestAnIdleStoreGivesBackTheSpaceOfDeletedKeys(t *testing.T) {
 	s := newStock(t)
 	for key := range s.values {
 		if !strings.HasSuffix(key, "0") {
-			write(s.db, stockHome, key)
+			Write(s.db, stockHome, key)
 			delete(s.values, key)
 		}
 	}
-	must(t, s.db.FlushNow())
+	Must(t, s.db.FlushNow())
 	s.shrinks(1.5 + 18.0/6.4) // The fixed allowance is large beside the 6.4 MB that are left.
 }
 
 func TestANearlyFullDiskKeepsLittleOfWhatWasOverwritten(t *testing.T) {
 	s := newStock(t)
-	must(t, s.db.Close())
+	Must(t, s.db.Close())
 	db, err := engine.Open("db", engine.Options{FS: s.fs, MemoryBytes: 8 << 20, Room: func() ranges.Room { return ranges.Room{Margin: 1} }})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
 	s.db = db
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range stockRanges * stockKeys * 6 / 10 {
 		s.put(stockKey(random.IntN(stockRanges), random.IntN(stockKeys)), fmt.Sprint(i))
 	}
-	must(t, s.db.FlushNow())
+	Must(t, s.db.FlushNow())
 	s.shrinks(1.42)
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
+	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
 )
 
 // renewalRest is how many times its length the scrub rests after it has had a table written again.
@@ -13,15 +13,13 @@ const renewalRest = 3
 
 // renewIfOld has a sound table written again if it lacks the bounds of its blocks, as those of version 0.1.0 do.
 // Once a block is bad it is too late, and a table that no write reaches is never compacted.
-func (db *DB) renewIfOld(f liveFile) error {
-	r, err := db.openDirect(db.fs.PathJoin(db.dir, f.name), nil)
-	if isMissing(err) {
+func (db *DB) renewIfOld(f dbfiles.File) error {
+	table, opened, err := db.inspector.Properties(f)
+	if !opened && dbfiles.IsMissing(err) {
 		return nil
-	} else if err != nil {
+	} else if !opened {
 		return err
 	}
-	table, err := blockcheck.Properties(r, r.size, db.readerOptions)
-	_ = r.file.Close() // Nothing was written.
 
 	// The manifest has the bounds of a table with one block.
 	if _, has := table.UserProperties[longBoundsName]; has || (err == nil && table.NumDataBlocks < 2) || !db.isLive(f) {
@@ -30,12 +28,12 @@ func (db *DB) renewIfOld(f liveFile) error {
 	if err != nil {
 		return err
 	}
-	merged, err := db.mergedAfter(f.users[0].start)
+	merged, err := db.mergedAfter(f.Users[0].Start)
 	if c := db.conditions(); err != nil || c.Full || c.RoomBytes < merged+int64(table.RawKeySize+table.RawValueSize) {
 		return err // A later pass may find room.
 	}
 	began := time.Now()
-	err = db.compactAfter(f.users[0].start)
+	err = db.compactAfter(f.Users[0].Start)
 	db.sleep(renewalRest * time.Since(began))
 	return err
 }

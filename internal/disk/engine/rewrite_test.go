@@ -16,45 +16,44 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 const separatedKeys = 90
-
-var separatedValue = strings.Repeat(".", 1000)
 
 // separated returns a disk with one table and one file of values, both of many blocks.
 func separated(t *testing.T) *vfs.MemFS {
 	fs := vfs.NewMem()
 	db := open(t, fs)
 	for i := range separatedKeys {
-		write(db, engine.Home{Space: 1}, fmt.Sprintf("k%02d=%s", i, separatedValue), fmt.Sprintf("k%02ds=%0200d", i, i))
+		Write(db, engine.Home{Space: 1}, fmt.Sprintf("k%02d=%s", i, SeparatedValue), fmt.Sprintf("k%02ds=%0200d", i, i))
 	}
-	must(t, db.Close())
+	Must(t, db.Close())
 	return fs
 }
 
 // flip changes one bit of the only file of a kind that holds data.
 func flip(t *testing.T, fs vfs.FS, kind string, offset func(size int) int) {
 	names, err := fs.List("db")
-	must(t, err)
+	Must(t, err)
 	flipped := 0
 	for _, name := range names {
 		if !strings.HasSuffix(name, kind) {
 			continue
 		}
 		file, err := fs.OpenReadWrite("db/"+name, vfs.WriteCategoryUnspecified)
-		must(t, err)
+		Must(t, err)
 		content, err := io.ReadAll(file)
-		must(t, err)
+		Must(t, err)
 		if bytes.Contains(content, []byte("batches")) {
 			continue // This is the table of the journal.
 		}
 		i := offset(len(content))
 		_, err = file.WriteAt([]byte{content[i] ^ 1}, int64(i))
-		must(t, errors.Join(err, file.Close()))
+		Must(t, errors.Join(err, file.Close()))
 		flipped++
 	}
-	expect(t, "files damaged", flipped, 1)
+	Expect(t, "files damaged", flipped, 1)
 }
 
 // thin deletes two in three of the separated values, and so has Pebble rewrite
@@ -62,7 +61,7 @@ func flip(t *testing.T, fs vfs.FS, kind string, offset func(size int) int) {
 func thin(db *engine.DB) error {
 	for i := range separatedKeys {
 		if i%3 != 0 {
-			write(db, engine.Home{Space: 1}, fmt.Sprintf("k%02d", i))
+			Write(db, engine.Home{Space: 1}, fmt.Sprintf("k%02d", i))
 		}
 	}
 	if err := db.FlushNow(); err != nil {
@@ -75,9 +74,9 @@ func thin(db *engine.DB) error {
 func stoppedBy(t *testing.T, fs vfs.FS, work func(*engine.DB) error) error {
 	fatal := make(chan error, 1)
 	db, err := engine.Open("db", engine.Options{FS: fs, OnFatal: func(err error) { fatal <- err }})
-	must(t, err)
+	Must(t, err)
 	_ = work(db)
-	eventually(t, "the node is told", func() bool { return len(fatal) > 0 })
+	Eventually(t, "the node is told", func() bool { return len(fatal) > 0 })
 	if db.Close() == nil {
 		t.Error("Close hid the failure")
 	}
@@ -88,7 +87,7 @@ func stoppedBy(t *testing.T, fs vfs.FS, work func(*engine.DB) error) error {
 // that a compaction copies the values.
 func layer(db *engine.DB) error {
 	for i := range 110 {
-		write(db, engine.Home{Space: 1}, fmt.Sprintf("a%d=%s", i, separatedValue), fmt.Sprintf("z%d=%s", i, separatedValue))
+		Write(db, engine.Home{Space: 1}, fmt.Sprintf("a%d=%s", i, SeparatedValue), fmt.Sprintf("z%d=%s", i, SeparatedValue))
 		if err := db.FlushNow(); err != nil {
 			return err
 		}
@@ -118,7 +117,7 @@ func TestCopyingDamagedValuesIsDamage(t *testing.T) {
 // The disk fails from each of the rewrite's reads onwards, in turn.
 func TestAFailedReadStopsARewrite(t *testing.T) {
 	failingAfter := func(good int64, reads *atomic.Int64) vfs.FS {
-		return hooked(separated(t), func(op errorfs.Op) error {
+		return Hooked(separated(t), func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") && reads.Add(1) > good {
 				return syscall.EIO
 			}
@@ -127,9 +126,9 @@ func TestAFailedReadStopsARewrite(t *testing.T) {
 	}
 	var reads atomic.Int64
 	db := open(t, failingAfter(math.MaxInt64, &reads))
-	must(t, thin(db))
-	eventually(t, "the file is rewritten", func() bool { return db.DeadValueBytes() == 0 })
-	expect(t, "the rewrite reads the footer, the index and several runs of values", reads.Load() >= 6, true)
+	Must(t, thin(db))
+	Eventually(t, "the file is rewritten", func() bool { return db.DeadValueBytes() == 0 })
+	Expect(t, "the rewrite reads the footer, the index and several runs of values", reads.Load() >= 6, true)
 	for good := range reads.Load() {
 		if err := stoppedBy(t, failingAfter(good, new(atomic.Int64)), thin); !errors.Is(err, syscall.EIO) {
 			t.Errorf("after %d good reads, got %v", good, err)
@@ -144,16 +143,16 @@ func TestAReadThatMeetsDamageDuringARewriteReturns(t *testing.T) {
 	began, resume := make(chan struct{}), make(chan struct{})
 	defer close(resume)
 	hold := sync.OnceFunc(func() { close(began); <-resume })
-	db := open(t, hooked(disk, func(op errorfs.Op) error {
+	db := open(t, Hooked(disk, func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".blob") {
 			hold()
 		}
 		return nil
 	}))
-	must(t, thin(db))
+	Must(t, thin(db))
 	<-began
 	_, _, err := db.Get(1, []byte("k00"), nil)
-	expect(t, "the read finds damage", engine.IsDamaged(err), true)
+	Expect(t, "the read finds damage", engine.IsDamaged(err), true)
 }
 
 func TestASoundFileIsRewritten(t *testing.T) {
@@ -161,7 +160,7 @@ func TestASoundFileIsRewritten(t *testing.T) {
 	db := open(t, fs)
 	blobs := func() (names string) {
 		all, err := fs.List("db")
-		must(t, err)
+		Must(t, err)
 		for _, name := range all {
 			if strings.HasSuffix(name, ".blob") {
 				names += name
@@ -170,10 +169,10 @@ func TestASoundFileIsRewritten(t *testing.T) {
 		return names
 	}
 	old := blobs()
-	must(t, thin(db))
-	eventually(t, "the file is replaced", func() bool { return !strings.Contains(blobs(), old) })
-	expect(t, "a value", get(t, db, 1, "k45"), ">"+separatedValue)
-	must(t, db.Close())
+	Must(t, thin(db))
+	Eventually(t, "the file is replaced", func() bool { return !strings.Contains(blobs(), old) })
+	Expect(t, "a value", get(t, db, 1, "k45"), ">"+SeparatedValue)
+	Must(t, db.Close())
 }
 
 // Flushes, ingestions and compactions all read tables on Pebble's goroutines.
@@ -186,7 +185,7 @@ func TestBackgroundWorkOnADamagedTableIsHarmlessOrDamage(t *testing.T) {
 		db, err := engine.Open("db", engine.Options{FS: fs})
 		if err == nil {
 			stage := db.Stage(2)
-			if err = stage.Add([]byte("k"), []byte(separatedValue)); err == nil {
+			if err = stage.Add([]byte("k"), []byte(SeparatedValue)); err == nil {
 				_, err = stage.Commit([]engine.Record{{Name: []byte("born"), Value: []byte("yes")}})
 			}
 			if err == nil {
@@ -204,7 +203,7 @@ func TestBackgroundWorkOnADamagedTableIsHarmlessOrDamage(t *testing.T) {
 // attempt leaves a blob file behind.
 func TestARewriteThatCannotOpenItsInputIsNotRepeated(t *testing.T) {
 	var created atomic.Int64
-	fs := hooked(separated(t), func(op errorfs.Op) error {
+	fs := Hooked(separated(t), func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".blob") {
 			created.Add(1)
 		} else if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".blob") {
@@ -213,21 +212,21 @@ func TestARewriteThatCannotOpenItsInputIsNotRepeated(t *testing.T) {
 		return nil
 	})
 	err := stoppedBy(t, fs, thin)
-	expect(t, "the cause is reported", errors.Is(err, syscall.EMFILE) && !engine.IsDamaged(err), true)
-	expect(t, "attempts", created.Load(), 1)
+	Expect(t, "the cause is reported", errors.Is(err, syscall.EMFILE) && !engine.IsDamaged(err), true)
+	Expect(t, "attempts", created.Load(), 1)
 }
 
 // The sender of a snapshot only tries again. Unless the engine stops, a leader with a bad
 // sector would hold up its range's repair for good.
 func TestAViewOfAnUnreadableFileStopsTheDB(t *testing.T) {
-	fs := hooked(separated(t), func(op errorfs.Op) error {
+	fs := Hooked(separated(t), func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") && op.Offset == 0 {
 			return syscall.EIO
 		}
 		return nil
 	})
 	err := stoppedBy(t, fs, func(db *engine.DB) error {
-		return db.View(1, everything).Scan(func(_, _ []byte) bool { return true })
+		return db.View(1, Everything).Scan(func(_, _ []byte) bool { return true })
 	})
-	expect(t, "damage", engine.IsDamaged(err) && strings.Contains(err.Error(), ".blob"), true)
+	Expect(t, "damage", engine.IsDamaged(err) && strings.Contains(err.Error(), ".blob"), true)
 }

@@ -12,12 +12,13 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 func (s *stock) deleteEndingIn(digits string) {
 	for key := range s.values {
 		if strings.Contains(digits, key[len(key)-1:]) {
-			write(s.db, stockHome, key)
+			Write(s.db, stockHome, key)
 			delete(s.values, key)
 		}
 	}
@@ -25,12 +26,12 @@ func (s *stock) deleteEndingIn(digits string) {
 
 func TestAFullDiskGivesBackTheSpaceOfDeletesUnasked(t *testing.T) {
 	s := newStock(t)
-	must(t, s.db.Close())
+	Must(t, s.db.Close())
 	var free atomic.Int64
 	db, err := engine.Open("db", engine.Options{FS: s.fs, MemoryBytes: 1 << 30, Room: func() ranges.Room {
 		return ranges.Room{Free: max(free.Load(), 200<<20), Margin: 512 << 20, Reserve: 256 << 20}
 	}})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
 	s.db = db
 	s.deleteEndingIn("0")
@@ -49,19 +50,19 @@ func TestTheLastOfTheDiskIsLeftToTheLog(t *testing.T) {
 		looks.Add(1)
 		return ranges.Room{Free: free.Load(), Margin: 512 << 20, Reserve: 256 << 20}
 	}})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
 	_, err = db.Stage(2).Commit([]engine.Record{{}})
-	expect(t, "a stage is refused", errors.Is(err, syscall.ENOSPC), true)
+	Expect(t, "a stage is refused", errors.Is(err, syscall.ENOSPC), true)
 
-	seq := write(db, engine.Home{Space: 9}, "k="+strings.Repeat(".", 1<<20))
+	seq := Write(db, engine.Home{Space: 9}, "k="+strings.Repeat(".", 1<<20))
 	db.Flush()
-	eventually(t, "the flush is put off", func() bool { return looks.Load() > 50 })
-	expect(t, "durable", db.Durable(), 0)
-	expect(t, "the write still needs room", db.UnwrittenBytes() >= 1<<20, true)
+	Eventually(t, "the flush is put off", func() bool { return looks.Load() > 50 })
+	Expect(t, "durable", db.Durable(), 0)
+	Expect(t, "the write still needs room", db.UnwrittenBytes() >= 1<<20, true)
 
 	free.Store(100 << 20)
-	eventually(t, "the flush", func() bool { return db.Durable() == seq && db.UnwrittenBytes() == 0 })
+	Eventually(t, "the flush", func() bool { return db.Durable() == seq && db.UnwrittenBytes() == 0 })
 }
 
 // Pebble would make four tables of these deletes at most, and a compaction of one would need a quarter of the store.
@@ -72,19 +73,19 @@ func TestOnAFullDiskNoCompactionOutgrowsTheReserve(t *testing.T) {
 	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem(), MemoryBytes: 1 << 30, Room: func() ranges.Room {
 		return ranges.Room{Free: free.Load(), Margin: 2 * reserve, Reserve: reserve}
 	}})
-	must(t, err)
+	Must(t, err)
 	defer db.Close()
 	key := func(i int) string { return fmt.Sprintf("%06d%s", i, strings.Repeat(".", 1000)) }
 	for i := range keys {
-		write(db, stockHome, key(i)+"=v")
+		Write(db, stockHome, key(i)+"=v")
 	}
-	must(t, errors.Join(db.FlushNow(), db.CompactNow()))
+	Must(t, errors.Join(db.FlushNow(), db.CompactNow()))
 	free.Store(reserve)
-	eventually(t, "the disk is found full", db.HasCells)
+	Eventually(t, "the disk is found full", db.HasCells)
 	for i := 0; i < keys; i += 100 {
-		write(db, stockHome, key(i))
+		Write(db, stockHome, key(i))
 	}
-	must(t, db.FlushNow())
+	Must(t, db.FlushNow())
 	if beneath := db.MostBeneathOneTable(); beneath > reserve/4 {
 		t.Errorf("one table lies above %d MiB", beneath>>20)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 // A node replaces a damaged store by itself, but any other error stops it, at
@@ -15,11 +16,11 @@ import (
 func TestAnyHarmToAnyFileIsHarmlessOrDamage(t *testing.T) {
 	sound, want := t.TempDir(), strings.Repeat(".", 1000)
 	db, err := engine.Open(sound, engine.Options{})
-	must(t, err)
-	write(db, engine.Home{Space: 1}, "k="+want)
-	must(t, db.Close())
+	Must(t, err)
+	Write(db, engine.Home{Space: 1}, "k="+want)
+	Must(t, db.Close())
 	files, err := os.ReadDir(sound)
-	must(t, err)
+	Must(t, err)
 	harms := map[string]func([]byte) []byte{
 		"emptied": func([]byte) []byte { return nil },
 		"halved":  func(b []byte) []byte { return b[:len(b)/2] },
@@ -34,8 +35,8 @@ func TestAnyHarmToAnyFileIsHarmlessOrDamage(t *testing.T) {
 				continue
 			}
 			dir := t.TempDir()
-			must(t, os.CopyFS(dir, os.DirFS(sound)))
-			must(t, os.WriteFile(filepath.Join(dir, file.Name()), harm(content), 0o600))
+			Must(t, os.CopyFS(dir, os.DirFS(sound)))
+			Must(t, os.WriteFile(filepath.Join(dir, file.Name()), harm(content), 0o600))
 			var got []byte
 			db, err := engine.Open(dir, engine.Options{MustExist: true})
 			if err == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
 
 // A slowFS makes each read of a file of values take a while, and notes whether two ever overlap.
@@ -59,17 +60,17 @@ func scatteredPair(k int, version string) string {
 func openScattered(t testing.TB, keys, run, files int) (*engine.DB, *slowFS) {
 	fs := &slowFS{FS: vfs.NewMem()}
 	db, err := engine.Open("db", engine.Options{FS: fs, MemoryBytes: 512 << 20, RowCacheBytes: 64 << 20})
-	must(t, err)
+	Must(t, err)
 	t.Cleanup(func() { _ = db.Close() })
 	for file := range files {
 		for k := range keys {
 			if k/run%files == file {
-				write(db, scatteredHome, scatteredPair(k, "a"))
+				Write(db, scatteredHome, scatteredPair(k, "a"))
 			}
 		}
-		must(t, db.FlushNow())
+		Must(t, db.FlushNow())
 	}
-	must(t, db.CompactNow())
+	Must(t, db.CompactNow())
 	return db, fs
 }
 
@@ -79,36 +80,36 @@ func TestALongViewReadsSeveralFilesAtOnceAndShowsOneMoment(t *testing.T) {
 	for k := 0; k < keys; k += 97 { // These values will come from the row cache, unless they are overwritten.
 		get(t, db, scatteredHome.Space, fmt.Sprintf("k%07d", k))
 	}
-	view := db.CachedView(scatteredHome.Space, everything)
+	view := db.CachedView(scatteredHome.Space, Everything)
 	defer view.Close()
 	fs.delay.Store(int64(time.Millisecond))
 	k := 0
-	must(t, view.Scan(func(key, value []byte) bool {
+	Must(t, view.Scan(func(key, value []byte) bool {
 		if got := string(key) + "=" + string(value); got != scatteredPair(k, "a") {
 			t.Fatalf("pair %d is %.40s", k, got)
 		}
 		if k == keys/2 {
-			expect(t, "reads overlapped", fs.overlapped.Load(), true)
+			Expect(t, "reads overlapped", fs.overlapped.Load(), true)
 			for later := k; later < keys; later += 3 {
-				write(db, scatteredHome, scatteredPair(later, "b"))
+				Write(db, scatteredHome, scatteredPair(later, "b"))
 			}
-			must(t, db.FlushNow())
-			must(t, db.CompactNow())
+			Must(t, db.FlushNow())
+			Must(t, db.CompactNow())
 		}
 		k++
 		return true
 	}))
-	expect(t, "pairs", k, keys)
+	Expect(t, "pairs", k, keys)
 
 	k = 0
-	must(t, view.Scan(func(_, _ []byte) bool { k++; return k < keys/3 }))
-	expect(t, "pairs until told to stop", k, keys/3)
+	Must(t, view.Scan(func(_, _ []byte) bool { k++; return k < keys/3 }))
+	Expect(t, "pairs until told to stop", k, keys/3)
 }
 
 func TestALongViewShowsNothingOfAWindowThatItCouldNotRead(t *testing.T) {
 	const keys = 12_000
 	db, fs := openScattered(t, keys, 7, 12)
-	view := db.View(scatteredHome.Space, everything)
+	view := db.View(scatteredHome.Space, Everything)
 	defer view.Close()
 	k := 0
 	err := view.Scan(func(key, value []byte) bool {
@@ -137,9 +138,9 @@ func BenchmarkColdView(b *testing.B) {
 				before := db.Metrics().FileReads
 				b.SetBytes(keys * 1020)
 				for b.Loop() {
-					view := db.View(scatteredHome.Space, everything)
-					must(b, view.Scan(func(_, _ []byte) bool { return true }))
-					must(b, view.Close())
+					view := db.View(scatteredHome.Space, Everything)
+					Must(b, view.Scan(func(_, _ []byte) bool { return true }))
+					Must(b, view.Close())
 				}
 				b.ReportMetric(float64(db.Metrics().FileReads-before), "reads")
 			})

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -70,11 +71,11 @@ func openLog(ctx context.Context, log *slog.Logger, open func() (*raftlog.Log, e
 // well, gets longer and longer pauses, so that the node does not restart in a loop.
 func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error) error {
 	path := dir.PartPath(dataPart)
-	if err := engine.NoteDamage(path, engine.Options{}, cause); err != nil {
+	if err := salvage.NoteDamage(path, engine.Options{}, cause); err != nil {
 		return fmt.Errorf("record that %v: %w", cause, err)
 	}
 	var pause time.Duration
-	for _, f := range engine.Findings(path, engine.Options{}) {
+	for _, f := range salvage.Findings(path, engine.Options{}) {
 		if f.FalseAlarm && time.Since(f.Time) < alarmMemory {
 			pause = min(2*pause+100*time.Millisecond, longestPause)
 		}
@@ -101,7 +102,7 @@ func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
 func (h *storeHost) salvage(dataDir string, options engine.Options) error {
 	began := time.Now()
 	options.Room = func() ranges.Room { return diskRoom{}.measured(h.cfg.Platform, h.dir.Path()).levels() } // Nothing watches the disk yet.
-	finding, err := engine.Salvage(dataDir, options, func(home engine.Home, records []engine.Record) (ranges.Span, error) {
+	finding, err := salvage.Run(dataDir, options, func(home engine.Home, records []engine.Record) (ranges.Span, error) {
 		state, err := statemachine.Load(home, records)
 		if err != nil {
 			return ranges.Span{}, err
@@ -119,7 +120,7 @@ func (h *storeHost) salvage(dataDir string, options engine.Options) error {
 		h.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
 	}
 	aside, err := h.dir.SetAsideStores()
-	damage := withLogFindings(summarize(engine.Findings(dataDir, options)), h.dir.LogFindings())
+	damage := withLogFindings(summarize(salvage.Findings(dataDir, options)), h.dir.LogFindings())
 	h.damage.Store(new(withSetAside(damage, aside)))
 	return err
 }
@@ -142,7 +143,7 @@ func withSetAside(d control.Damage, stores []identity.SetAsideStore) control.Dam
 	return d
 }
 
-func summarize(findings []engine.Finding) control.Damage {
+func summarize(findings []salvage.Finding) control.Damage {
 	if len(findings) == 0 {
 		return control.Damage{}
 	}
@@ -239,7 +240,7 @@ func (h *storeHost) releaseKeptFiles(ctx context.Context) {
 // releaseSalvaged is for the originals of salvages. They share most files with the live data, but
 // grow as that is compacted, so they go as soon as they may.
 func (h *storeHost) releaseSalvaged(ctx context.Context) (left bool, err error) {
-	kept, err := engine.KeptDirs(h.dir.PartPath(dataPart), engine.Options{})
+	kept, err := salvage.KeptDirs(h.dir.PartPath(dataPart), engine.Options{})
 	if err != nil || len(kept) == 0 {
 		return false, err
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
@@ -87,7 +88,7 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 	case errors.Is(cause, raftlog.ErrOutage):
 		cfg.Log.Error("cannot read the raft log, and will start again", "reason", cause)
 		clock.Sleep(ctx, time.Second)
-	case errors.Is(cause, engine.ErrSalvageMustWait):
+	case errors.Is(cause, salvage.ErrMustWait):
 		awaitBetterDisk(ctx, cfg, cause)
 	default:
 		return outlastShortage(ctx, cfg, cause, cfg.Platform.exhausted(cfg.Dir))

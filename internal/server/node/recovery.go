@@ -13,6 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 )
 
 // errBarred retires a store that returns after it was given up as lost.
@@ -78,7 +79,7 @@ func (d recoveryDisk) Kept(cluster wire.ClusterID) (recovery.Kept, error) {
 	var logs []string
 	var bar ranges.Bar
 	unidentified := map[string]error{}
-	data, err := engine.KeptDirs(d.dir.PartPath(dataPart), engine.Options{})
+	data, err := salvage.KeptDirs(d.dir.PartPath(dataPart), engine.Options{})
 	if err != nil && !os.IsNotExist(err) { // A node that waits to join has no store.
 		return recovery.Kept{}, err
 	}
@@ -96,7 +97,7 @@ func (d recoveryDisk) Kept(cluster wire.ClusterID) (recovery.Kept, error) {
 		if s.Identity.Bar.Recovery > bar.Recovery {
 			bar = s.Identity.Bar
 		}
-		earlier, _ := engine.KeptDirs(filepath.Join(s.Path, dataPart), engine.Options{}) // Opening the data will fail likewise.
+		earlier, _ := salvage.KeptDirs(filepath.Join(s.Path, dataPart), engine.Options{}) // Opening the data will fail likewise.
 		data, logs = append(append(data, filepath.Join(s.Path, dataPart)), earlier...), append(logs, filepath.Join(s.Path, logPart))
 	}
 	seen, err := d.dir.Sighted(cluster)
@@ -117,7 +118,7 @@ func (d recoveryDisk) relative(paths []string) (names []string) {
 
 func (d recoveryDisk) OpenData(dir string) (recovery.Archive, error) {
 	options := engine.Options{FS: d.cfg.Platform.DataFS, MemoryBytes: archiveMemoryBytes, Logger: d.cfg.Log}
-	return engine.OpenArchive(filepath.Join(d.dir.Path(), dir), options)
+	return salvage.OpenArchive(filepath.Join(d.dir.Path(), dir), options)
 }
 
 func (d recoveryDisk) OpenLog(dir string) (*raftlog.Remains, error) {

@@ -1,4 +1,4 @@
-package engine_test
+package salvage_test
 
 import (
 	"bytes"
@@ -20,55 +20,57 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 var salvageSeeds = flag.Int("salvage-seeds", 40, "how many stores TestSalvageOfRandomDamage harms; the test of archives harms half as many")
 
 func TestABadBlockCostsOneReplica(t *testing.T) {
-	eachLayout(t, func(s *site) {
-		s.rot(7)
-		path, _ := s.find(siteValue(8, 0, 0))
-		damaged := s.read(path)
-		expect(s.t, "lost", fmt.Sprint(s.heal(1)), "[7]")
+	EachLayout(t, func(s *Site) {
+		s.Rot(7)
+		path, _ := s.Find(SiteValue(8, 0, 0))
+		damaged := s.Read(path)
+		Expect(s.T, "lost", fmt.Sprint(s.Heal(1)), "[7]")
 
-		kept, err := engine.KeptDirs(siteDir, s.options())
-		must(s.t, err)
-		expect(s.t, "the original is kept", bytes.Equal(s.read(kept[0]+"/"+s.mem.PathBase(path)), damaged), true)
-		found := engine.Findings(siteDir, s.options())
-		expect(s.t, "finding", fmt.Sprint(len(found), found[0].File, found[0].Damaged, found[0].Kept),
-			fmt.Sprint(1, s.mem.PathBase(path), []string{s.mem.PathBase(path)}, siteRanges-1))
+		kept, err := salvage.KeptDirs(SiteDir, s.Options())
+		Must(s.T, err)
+		Expect(s.T, "the original is kept", bytes.Equal(s.Read(kept[0]+"/"+s.Mem.PathBase(path)), damaged), true)
+		found := salvage.Findings(SiteDir, s.Options())
+		Expect(s.T, "finding", fmt.Sprint(len(found), found[0].File, found[0].Damaged, found[0].Kept),
+			fmt.Sprint(1, s.Mem.PathBase(path), []string{s.Mem.PathBase(path)}, SiteRanges-1))
 	})
 }
 
 // One cut around all three would take the sound ranges between them.
 func TestBadBlocksFarApartSpareTheReplicasBetween(t *testing.T) {
-	eachLayout(t, func(s *site) {
-		s.rot(1, 9, 18)
-		s.heals(1, 9, 18)
+	EachLayout(t, func(s *Site) {
+		s.Rot(1, 9, 18)
+		s.Heals(1, 9, 18)
 	})
 }
 
 // Pebble's excise seeks to each edge of its cut, and takes a failed seek for the table's end.
 func TestABadBlockAcrossTwoRanges(t *testing.T) {
-	s := newSite(t, inlineBytes, nil)
-	s.flip(s.find(siteValue(8, 0, 0)))
-	s.heals(7, 8)
+	s := NewSite(t, InlineBytes, nil)
+	s.Flip(s.Find(SiteValue(8, 0, 0)))
+	s.Heals(7, 8)
 }
 
 // The cut for one file may end in a bad block of another, which nothing has met yet.
 func TestDamageAtTheEdgeOfACut(t *testing.T) {
-	sound := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
-		compacted(s, db)
-		s.overwrite(db, 1, 2)
+	sound := NewSite(t, InlineBytes, func(s *Site, db *engine.DB) {
+		Compacted(s, db)
+		s.Overwrite(db, 1, 2)
 	})
-	for k := 6 * siteKeys; k < 9*siteKeys; k += 20 {
-		s := sound.fork()
-		path, offset := s.find(siteValue(7, 0, 1))
-		s.flip(path, offset)
-		s.flip(s.find(siteValue(k/siteKeys, k%siteKeys, 0)))
-		must(t, engine.NoteDamage(siteDir, s.options(), engine.Blame(path, true)))
-		if lost := s.heal(1); !slices.Contains(lost, 7) || lost[0] < 5 || lost[len(lost)-1] > 9 {
+	for k := 6 * SiteKeys; k < 9*SiteKeys; k += 20 {
+		s := sound.Fork()
+		path, offset := s.Find(SiteValue(7, 0, 1))
+		s.Flip(path, offset)
+		s.Flip(s.Find(SiteValue(k/SiteKeys, k%SiteKeys, 0)))
+		Must(t, salvage.NoteDamage(SiteDir, s.Options(), Blame(path, true)))
+		if lost := s.Heal(1); !slices.Contains(lost, 7) || lost[0] < 5 || lost[len(lost)-1] > 9 {
 			t.Errorf("with key %d damaged too, lost %v", k, lost)
 		}
 	}
@@ -77,90 +79,90 @@ func TestDamageAtTheEdgeOfACut(t *testing.T) {
 // Only the excise meets the failure here. Pebble drops the rest of that table without an
 // error, and with it every second key of the sound ranges.
 func TestAFailedReadDuringACutLosesNoKey(t *testing.T) {
-	s := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
-		compacted(s, db)
-		s.overwrite(db, 1, 2)
+	s := NewSite(t, InlineBytes, func(s *Site, db *engine.DB) {
+		Compacted(s, db)
+		s.Overwrite(db, 1, 2)
 	})
-	bottom, lastBlock := s.find(siteValue(siteRanges-2, 0, 0))
-	s.flip(s.find(siteValue(7, siteKeys/2, 1)))
-	s.hook = func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && op.Path == siteDir+".draft-1/"+s.mem.PathBase(bottom) && op.Offset < int64(lastBlock) {
+	bottom, lastBlock := s.Find(SiteValue(SiteRanges-2, 0, 0))
+	s.Flip(s.Find(SiteValue(7, SiteKeys/2, 1)))
+	s.Hook = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == SiteDir+".draft-1/"+s.Mem.PathBase(bottom) && op.Offset < int64(lastBlock) {
 			return syscall.EIO
 		}
 		return nil
 	}
-	if lost := s.heal(1); !slices.Contains(lost, 7) || len(lost) > 2 {
+	if lost := s.Heal(1); !slices.Contains(lost, 7) || len(lost) > 2 {
 		t.Errorf("lost %v", lost)
 	}
 }
 
 // No read needs these blocks, but a compaction or a rewrite would never get past them.
 func TestDamageToDeadDataCostsNothing(t *testing.T) {
-	s := newSite(t, separateBytes, func(s *site, db *engine.DB) { s.overwrite(db, 1, 1) })
-	s.rot(7)
-	s.heals()
-	expect(t, "findings", len(engine.Findings(siteDir, s.options())), 1)
+	s := NewSite(t, SeparateBytes, func(s *Site, db *engine.DB) { s.Overwrite(db, 1, 1) })
+	s.Rot(7)
+	s.Heals()
+	Expect(t, "findings", len(salvage.Findings(SiteDir, s.Options())), 1)
 }
 
 // The cut takes the whole table, and each of its replicas may be the last copy of its range.
 func TestReadableReplicasOutlastTheLossOfTheirFile(t *testing.T) {
-	s := newSite(t, inlineBytes, compacted)
-	path, _ := s.find(siteValue(7, 0, 0))
-	s.flip(path, s.middleOfFilter(path)) // No scan reads the filter.
-	s.heals()
-	expect(t, "damaged", fmt.Sprint(engine.Findings(siteDir, s.options())[0].Damaged), "["+s.mem.PathBase(path)+"]")
+	s := NewSite(t, InlineBytes, Compacted)
+	path, _ := s.Find(SiteValue(7, 0, 0))
+	s.Flip(path, s.MiddleOfFilter(path)) // No scan reads the filter.
+	s.Heals()
+	Expect(t, "damaged", fmt.Sprint(salvage.Findings(SiteDir, s.Options())[0].Damaged), "["+s.Mem.PathBase(path)+"]")
 }
 
 func TestABadManifestOrJournalWithoutACopyCostsAllTheData(t *testing.T) {
-	for name, harm := range map[string]func(*site){
-		"manifest":     func(s *site) { s.flip(slices.Max(s.files("/MANIFEST")), 20) },
-		"no manifest":  func(s *site) { s.remove(slices.Max(s.files("/MANIFEST"))) },
-		"no directory": func(s *site) { s.remove(siteDir) },
-		"journal":      func(s *site) { s.flip(s.find("progress 0 of 7.")) },
+	for name, harm := range map[string]func(*Site){
+		"manifest":     func(s *Site) { s.Flip(slices.Max(s.Files("/MANIFEST")), 20) },
+		"no manifest":  func(s *Site) { s.Remove(slices.Max(s.Files("/MANIFEST"))) },
+		"no directory": func(s *Site) { s.Remove(SiteDir) },
+		"journal":      func(s *Site) { s.Flip(s.Find("progress 0 of 7.")) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSite(t, inlineBytes, nil)
-			for _, path := range s.files(".copy") {
-				s.remove(path)
+			s := NewSite(t, InlineBytes, nil)
+			for _, path := range s.Files(".copy") {
+				s.Remove(path)
 			}
 			harm(s)
-			expect(t, "lost", len(s.heal(1)), siteRanges)
-			kept, err := engine.KeptDirs(siteDir, s.options())
-			must(t, err)
-			expect(t, "originals", len(kept), 1)
+			Expect(t, "lost", len(s.Heal(1)), SiteRanges)
+			kept, err := salvage.KeptDirs(SiteDir, s.Options())
+			Must(t, err)
+			Expect(t, "originals", len(kept), 1)
 		})
 	}
 }
 
 func TestABadBlockOfRecordsCostsNoReplica(t *testing.T) {
-	s := newSite(t, inlineBytes, compacted)
-	s.flip(s.find(strings.Repeat("b", 200)))
-	if lost := s.heal(2); len(lost) > 0 {
+	s := NewSite(t, InlineBytes, Compacted)
+	s.Flip(s.Find(strings.Repeat("b", 200)))
+	if lost := s.Heal(2); len(lost) > 0 {
 		t.Errorf("%d replicas whose keys are sound are lost", len(lost))
 	}
 }
 
 func TestAnArchiveHasAReplicaWhoseRecordsAreDamaged(t *testing.T) {
 	var home engine.Home
-	sound := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
-		stage := db.Stage(siteRanges)
-		must(t, stage.Add([]byte("r20/000"), []byte("value")))
+	sound := NewSite(t, InlineBytes, func(s *Site, db *engine.DB) {
+		stage := db.Stage(SiteRanges)
+		Must(t, stage.Add([]byte("r20/000"), []byte("value")))
 		var err error
 		home, err = stage.Commit([]engine.Record{{Name: []byte("born"), Value: []byte("by a snapshot")}})
-		must(t, err)
+		Must(t, err)
 	})
 	// The replica's own block is among them, whichever others hold the record too.
 	harmed := 0
-	for _, path := range sound.files(".sst") {
-		offset := bytes.Index(sound.read(path), []byte("by a snapshot"))
+	for _, path := range sound.Files(".sst") {
+		offset := bytes.Index(sound.Read(path), []byte("by a snapshot"))
 		if offset < 0 {
 			continue
 		}
 		harmed++
-		s := sound.fork()
-		s.flip(path, offset)
-		a, err := engine.OpenArchive(siteDir, s.options())
-		must(t, err)
+		s := sound.Fork()
+		s.Flip(path, offset)
+		a, err := salvage.OpenArchive(SiteDir, s.Options())
+		Must(t, err)
 		if records, err := a.Load(); err != nil || fmt.Sprintf("%s", records[home]) != "[{born by a snapshot}]" {
 			t.Errorf("with %s damaged, the replica is not found: %s, %v", path, records[home], err)
 		}
@@ -175,31 +177,31 @@ func TestSoundReplicasServeOnAfterAReadHasMetDamage(t *testing.T) {
 	if knownbug.Expect(t, "damage-restarts-nodes-together", "a sound replica cannot be read") {
 		return
 	}
-	s := newSite(t, inlineBytes, compacted)
-	s.rot(7)
-	db, err := s.open()
-	must(t, err)
+	s := NewSite(t, InlineBytes, Compacted)
+	s.Rot(7)
+	db, err := s.Open()
+	Must(t, err)
 	defer db.Close()
 	visit := func(_, _ []byte) bool { return true }
-	expect(t, "damage", engine.IsDamaged(db.Scan(1, siteSpan(7), visit)), true)
-	if err := db.Scan(1, siteSpan(15), visit); err != nil {
+	Expect(t, "damage", engine.IsDamaged(db.Scan(1, SiteSpan(7), visit)), true)
+	if err := db.Scan(1, SiteSpan(15), visit); err != nil {
 		t.Errorf("a sound replica cannot be read: %v", err)
 	}
 }
 
 // With values of this size, a block of the table begins with the first key of some range.
 func TestABadBlockSparesTheReplicaThatEndsBeforeIt(t *testing.T) {
-	sound := newSite(t, inlineBytes, compacted)
-	for r := 1; r < siteRanges; r++ {
-		s := sound.fork()
-		s.flip(s.find(siteValue(r, 0, 0)))
-		db, err := s.fork().open()
-		must(t, err)
-		for k := 0; k < siteKeys && err == nil; k++ {
+	sound := NewSite(t, InlineBytes, Compacted)
+	for r := 1; r < SiteRanges; r++ {
+		s := sound.Fork()
+		s.Flip(s.Find(SiteValue(r, 0, 0)))
+		db, err := s.Fork().Open()
+		Must(t, err)
+		for k := 0; k < SiteKeys && err == nil; k++ {
 			_, _, err = db.Get(1, fmt.Appendf(nil, "r%02d/%03d", r-1, k), nil)
 		}
 		db.Close()
-		if err == nil && slices.Contains(s.heal(2), r-1) {
+		if err == nil && slices.Contains(s.Heal(2), r-1) {
 			t.Fatalf("r%d was given up, although each of its keys can be read", r-1)
 		}
 	}
@@ -207,22 +209,22 @@ func TestABadBlockSparesTheReplicaThatEndsBeforeIt(t *testing.T) {
 
 // The index has "r08" between the keys "r07/099" and "r08/000", so a seek for that lands in the earlier block.
 func TestABadBlockSparesTheKeysThatBeginAfterIt(t *testing.T) {
-	sound := newSite(t, inlineBytes, compacted)
+	sound := NewSite(t, InlineBytes, Compacted)
 	spared := 0
-	for r := 1; r < siteRanges; r++ {
-		s := sound.fork()
-		s.flip(s.find(siteValue(r-1, siteKeys-1, 0)))
-		a, err := engine.OpenArchive(siteDir, s.options())
-		must(t, err)
+	for r := 1; r < SiteRanges; r++ {
+		s := sound.Fork()
+		s.Flip(s.Find(SiteValue(r-1, SiteKeys-1, 0)))
+		a, err := salvage.OpenArchive(SiteDir, s.Options())
+		Must(t, err)
 		if _, _, err := a.Get(1, fmt.Appendf(nil, "r%02d/000", r), nil); err == nil {
 			spared++
 			bad, err := a.Unreadable(1, ranges.Span{Start: fmt.Sprintf("r%02d", r)})
-			must(t, err)
-			expect(t, "unreadable spans", len(bad), 0)
+			Must(t, err)
+			Expect(t, "unreadable spans", len(bad), 0)
 		}
 		a.Close()
 	}
-	expect(t, "a block ends with a range", spared > 0, true)
+	Expect(t, "a block ends with a range", spared > 0, true)
 }
 
 func TestABadBlockSparesItsNeighbourInAnOldTable(t *testing.T) {
@@ -272,38 +274,38 @@ func sparesNeighbours(t *testing.T, l layout) {
 		start = func(r int) string { return key(r, 0) }
 	}
 	pairs := map[string]string{}
-	for i := range siteRanges * siteKeys {
-		r, k := i/siteKeys, i%siteKeys
-		pairs[key(r, k)] = fmt.Sprintf("%-*s", inlineBytes, siteValue(r, k, 1))
+	for i := range SiteRanges * SiteKeys {
+		r, k := i/SiteKeys, i%SiteKeys
+		pairs[key(r, k)] = fmt.Sprintf("%-*s", InlineBytes, SiteValue(r, k, 1))
 	}
-	sound := newSite(t, inlineBytes, compacted)
-	must(t, engine.AddTable(siteDir, sound.options(), 1, pairs, !l.old))
+	sound := NewSite(t, InlineBytes, Compacted)
+	Must(t, engine.AddTable(SiteDir, sound.Options(), 1, pairs, !l.old))
 	if l.scrubbed {
-		db, err := sound.open()
-		must(t, err)
-		awaitWholeScrub(t, db)
-		must(t, db.Close())
+		db, err := sound.Open()
+		Must(t, err)
+		AwaitWholeScrub(t, db)
+		Must(t, db.Close())
 	}
 	neighbours := 0
-	for r := 1; r < siteRanges; r++ {
-		s := sound.fork()
-		s.flip(s.find(siteValue(r, 0, 1)))
-		a, err := engine.OpenArchive(siteDir, s.options())
-		must(t, err)
-		for k := 0; k < siteKeys && err == nil; k++ {
+	for r := 1; r < SiteRanges; r++ {
+		s := sound.Fork()
+		s.Flip(s.Find(SiteValue(r, 0, 1)))
+		a, err := salvage.OpenArchive(SiteDir, s.Options())
+		Must(t, err)
+		for k := 0; k < SiteKeys && err == nil; k++ {
 			_, _, err = a.Get(1, []byte(key(r-1, k)), nil)
 		}
 		if err == nil {
 			neighbours++
 			bad, err := a.Unreadable(1, ranges.Span{Start: start(r - 1), End: start(r)})
-			must(t, err)
+			Must(t, err)
 			if len(bad) > 0 {
 				t.Errorf("r%d counts as damaged, although each of its keys can be read", r-1)
 			}
 		}
 		a.Close()
 	}
-	expect(t, "a block begins with a range", neighbours > 0, true)
+	Expect(t, "a block begins with a range", neighbours > 0, true)
 }
 
 // badSector fails every read of a file that reaches an offset. Pebble reads whole blocks,
@@ -335,79 +337,69 @@ func (f badSectorFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestAnUnreadableSectorCostsOneReplica(t *testing.T) {
-	eachLayout(t, func(s *site) {
-		path, offset := s.find(siteValue(7, siteKeys/2, 0))
-		opts := s.options()
-		opts.FS = badSector{s.mem, s.mem.PathBase(path), int64(offset)}
-		db, err := engine.Open(siteDir, opts)
-		must(s.t, err)
+	EachLayout(t, func(s *Site) {
+		path, offset := s.Find(SiteValue(7, SiteKeys/2, 0))
+		opts := s.Options()
+		opts.FS = badSector{s.Mem, s.Mem.PathBase(path), int64(offset)}
+		db, err := engine.Open(SiteDir, opts)
+		Must(s.T, err)
 		cause := db.ScrubNow()
 		db.Close()
-		must(s.t, engine.NoteDamage(siteDir, opts, cause))
-		_, err = engine.Salvage(siteDir, opts, spanOf)
-		must(s.t, err)
-		s.heals(7)
+		Must(s.T, salvage.NoteDamage(SiteDir, opts, cause))
+		_, err = salvage.Run(SiteDir, opts, SpanOf)
+		Must(s.T, err)
+		s.Heals(7)
 	})
 }
 
-// failReads fails the reads of tables, or of all files, for as long as outage says.
-func failReads(suffix string, outage func() bool) func(errorfs.Op) error {
-	return func(op errorfs.Op) error {
-		if (op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead) && strings.HasSuffix(op.Path, suffix) && outage() {
-			return syscall.EIO
-		}
-		return nil
-	}
-}
-
 func TestASoundStoreIsNotTakenForADamagedOne(t *testing.T) {
-	s := newSite(t, separateBytes, nil)
+	s := NewSite(t, SeparateBytes, nil)
 	for round, wantKept := range []int{0, 1} { // The second time, the file is replaced.
-		s.hook = failReads(s.mem.PathBase(s.files(".blob")[0]), func() bool { return true })
-		_, err := s.run()
-		expect(t, "the outage looks like damage", engine.IsDamaged(err), true)
+		s.Hook = FailReads(s.Mem.PathBase(s.Files(".blob")[0]), func() bool { return true })
+		_, err := s.Run()
+		Expect(t, "the outage looks like damage", engine.IsDamaged(err), true)
 
-		s.hook = failReads("", func() bool { return true })
-		_, err = s.run()
-		expect(t, "while no file reads, the salvage waits", errors.Is(err, engine.ErrSalvageMustWait), true)
+		s.Hook = FailReads("", func() bool { return true })
+		_, err = s.Run()
+		Expect(t, "while no file reads, the salvage waits", errors.Is(err, salvage.ErrMustWait), true)
 
-		s.hook = nil
-		s.heals()
-		kept, err := engine.KeptDirs(siteDir, s.options())
-		must(t, err)
-		expect(t, "originals", len(kept), wantKept)
-		expect(t, "false alarm", engine.Findings(siteDir, s.options())[round].FalseAlarm, round == 0)
+		s.Hook = nil
+		s.Heals()
+		kept, err := salvage.KeptDirs(SiteDir, s.Options())
+		Must(t, err)
+		Expect(t, "originals", len(kept), wantKept)
+		Expect(t, "false alarm", salvage.Findings(SiteDir, s.Options())[round].FalseAlarm, round == 0)
 	}
 }
 
 // Damage under a right checksum would otherwise be reported, and not found, at every start.
 func TestAReportThatNoCheckBearsOutDoesNotRecur(t *testing.T) {
 	for _, part := range []string{"/MANIFEST", "no file"} {
-		s := newSite(t, separateBytes, nil)
-		name := cmp.Or(append(s.files(part), "")...)
-		before := append(s.files(".sst"), s.files(".blob")...)
+		s := NewSite(t, SeparateBytes, nil)
+		name := cmp.Or(append(s.Files(part), "")...)
+		before := append(s.Files(".sst"), s.Files(".blob")...)
 		for range 2 {
-			must(t, engine.NoteDamage(siteDir, s.options(), engine.Blame(name, name != "")))
-			_, err := engine.Salvage(siteDir, s.options(), spanOf)
-			must(t, err)
+			Must(t, salvage.NoteDamage(SiteDir, s.Options(), Blame(name, name != "")))
+			_, err := salvage.Run(SiteDir, s.Options(), SpanOf)
+			Must(t, err)
 		}
-		found := engine.Findings(siteDir, s.options())
-		expect(t, "false alarms", fmt.Sprint(found[0].FalseAlarm, found[1].FalseAlarm), "true false")
+		found := salvage.Findings(SiteDir, s.Options())
+		Expect(t, "false alarms", fmt.Sprint(found[0].FalseAlarm, found[1].FalseAlarm), "true false")
 		if name != "" {
-			expect(t, "a new manifest", slices.Max(s.files("/MANIFEST")) > name, true)
-			expect(t, "the values stay", slices.Contains(s.files(".blob"), before[len(before)-1]), true)
+			Expect(t, "a new manifest", slices.Max(s.Files("/MANIFEST")) > name, true)
+			Expect(t, "the values stay", slices.Contains(s.Files(".blob"), before[len(before)-1]), true)
 		}
-		s.heals()
+		s.Heals()
 	}
 }
 
 func TestASalvageWithoutRoomChangesNothing(t *testing.T) {
 	s := noted(t)
-	opts := s.options()
+	opts := s.Options()
 	opts.Room = func() ranges.Room { return ranges.Room{Free: 0, Reserve: 1 << 20} }
-	_, err := engine.Salvage(siteDir, opts, spanOf)
-	expect(t, "it waits for room", errors.Is(err, engine.ErrSalvageMustWait) && errors.Is(err, syscall.ENOSPC), true)
-	s.fork().heals(4, siteRanges)
+	_, err := salvage.Run(SiteDir, opts, SpanOf)
+	Expect(t, "it waits for room", errors.Is(err, salvage.ErrMustWait) && errors.Is(err, syscall.ENOSPC), true)
+	s.Fork().Heals(4, SiteRanges)
 }
 
 func TestASalvageOnAFullDiskEnds(t *testing.T) {
@@ -415,19 +407,19 @@ func TestASalvageOnAFullDiskEnds(t *testing.T) {
 		return
 	}
 	s := noted(t)
-	opts := s.options()
+	opts := s.Options()
 	opts.Room = func() ranges.Room { return ranges.Room{Free: 0, Reserve: 1 << 20} }
-	_, err := engine.Salvage(siteDir, opts, spanOf)
-	must(t, err)
+	_, err := salvage.Run(SiteDir, opts, SpanOf)
+	Must(t, err)
 }
 
 // noted returns a site with damage in two files, of which the note names one.
-func noted(t *testing.T) *site {
-	s := newSite(t, separateBytes, layered)
-	s.flip(s.find(siteValue(4, 51, 0)))
-	s.flip(s.find(siteValue(siteRanges, 50, 0)))
-	_, err := s.run()
-	expect(t, "damage", engine.IsDamaged(err), true)
+func noted(t *testing.T) *Site {
+	s := NewSite(t, SeparateBytes, Layered)
+	s.Flip(s.Find(SiteValue(4, 51, 0)))
+	s.Flip(s.Find(SiteValue(SiteRanges, 50, 0)))
+	_, err := s.Run()
+	Expect(t, "damage", engine.IsDamaged(err), true)
 	return s
 }
 
@@ -438,20 +430,20 @@ func TestSalvageSurvivesAPowerCutAtAnyStep(t *testing.T) {
 		crashes []*vfs.MemFS
 		luck    = rand.New(rand.NewPCG(1, 1))
 	)
-	opts := s.options()
-	opts.FS = hooked(linksUnder{s.mem, &mu}, func(op errorfs.Op) error {
-		if isSync(op) || op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemoveAll {
+	opts := s.Options()
+	opts.FS = Hooked(LinksUnder{FS: s.Mem, Mu: &mu}, func(op errorfs.Op) error {
+		if IsSync(op) || op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemoveAll {
 			mu.Lock()
 			defer mu.Unlock()
-			crashes = append(crashes, s.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: luck.IntN(2) * 50, RNG: luck}))
+			crashes = append(crashes, s.Mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: luck.IntN(2) * 50, RNG: luck}))
 		}
 		return nil
 	})
-	_, err := engine.Salvage(siteDir, opts, spanOf)
-	must(t, err)
+	_, err := salvage.Run(SiteDir, opts, SpanOf)
+	Must(t, err)
 	t.Log(len(crashes), "power cuts")
-	for _, s.mem = range append(crashes, s.mem.CrashClone(vfs.CrashCloneCfg{})) {
-		s.heals(4, siteRanges)
+	for _, s.Mem = range append(crashes, s.Mem.CrashClone(vfs.CrashCloneCfg{})) {
+		s.Heals(4, SiteRanges)
 	}
 }
 
@@ -460,17 +452,17 @@ func TestSalvageSurvivesAnyFailedOperation(t *testing.T) {
 	step := max(1, 1000 / *salvageSeeds)
 	for victim, reached := int64(1), true; reached; victim += int64(step) {
 		var ops atomic.Int64
-		s := damaged.fork()
-		s.hook = func(op errorfs.Op) error {
+		s := damaged.Fork()
+		s.Hook = func(op errorfs.Op) error {
 			if op.Kind != errorfs.OpFileReadAt && ops.Add(1) == victim {
 				return []error{syscall.EIO, syscall.ENOSPC, syscall.EMFILE}[victim%3]
 			}
 			return nil
 		}
-		_, err := engine.Salvage(siteDir, s.options(), spanOf)
-		expect(t, "the salvage's error is damage", engine.IsDamaged(err), false)
-		reached, s.hook = ops.Load() >= victim, nil
-		s.fork().heals(4, siteRanges)
+		_, err := salvage.Run(SiteDir, s.Options(), SpanOf)
+		Expect(t, "the salvage's error is damage", engine.IsDamaged(err), false)
+		reached, s.Hook = ops.Load() >= victim, nil
+		s.Fork().Heals(4, SiteRanges)
 	}
 }
 
@@ -478,26 +470,26 @@ func TestSalvageSurvivesAnyFailedOperation(t *testing.T) {
 func TestSalvagesThatNeverReturnLeadToACopyOfEverything(t *testing.T) {
 	s := noted(t)
 	for range 3 {
-		var died *site
-		_, _ = engine.Salvage(siteDir, s.options(), func(engine.Home, []engine.Record) (ranges.Span, error) {
-			died = s.fork()
+		var died *Site
+		_, _ = salvage.Run(SiteDir, s.Options(), func(engine.Home, []engine.Record) (ranges.Span, error) {
+			died = s.Fork()
 			return ranges.Span{}, io.EOF
 		})
 		s = died
 	}
-	before := s.files(".sst")
-	s.hook = func(op errorfs.Op) error {
+	before := s.Files(".sst")
+	s.Hook = func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpLink {
 			t.Errorf("the draft shares %s, of %v", op.Path, before)
 		}
 		return nil
 	}
-	s.heals(4, siteRanges)
+	s.Heals(4, SiteRanges)
 }
 
 // reads reports whether an ordinary DB can read one replica of a site.
-func (s *site) reads(r int) bool {
-	db, err := s.fork().open()
+func reads(s *Site, r int) bool {
+	db, err := s.Fork().Open()
 	if err != nil {
 		return false
 	}
@@ -506,50 +498,50 @@ func (s *site) reads(r int) bool {
 		if int(home.Range) != r {
 			return nil
 		}
-		return db.Scan(home.Space, siteSpan(r), func(_, _ []byte) bool { return true })
+		return db.Scan(home.Space, SiteSpan(r), func(_, _ []byte) bool { return true })
 	}) == nil
 }
 
 func TestSalvageOfRandomDamage(t *testing.T) {
-	var sound []*site
-	for _, valueBytes := range []int{inlineBytes, separateBytes} {
-		sound = append(sound, newSite(t, valueBytes, nil), newSite(t, valueBytes, compacted), newSite(t, valueBytes, layered), newSite(t, valueBytes, layered))
+	var sound []*Site
+	for _, valueBytes := range []int{InlineBytes, SeparateBytes} {
+		sound = append(sound, NewSite(t, valueBytes, nil), NewSite(t, valueBytes, Compacted), NewSite(t, valueBytes, Layered), NewSite(t, valueBytes, Layered))
 	}
 	costs := map[string]int{}
 	for seed := range *salvageSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s, rng := sound[seed%len(sound)].fork(), rand.New(rand.NewPCG(uint64(seed), 0))
-			s.t = t
+			s, rng := sound[seed%len(sound)].Fork(), rand.New(rand.NewPCG(uint64(seed), 0))
+			s.T = t
 			for range 1 + rng.IntN(3)*rng.IntN(2) {
-				s.harm(rng)
+				harm(s, rng)
 			}
-			damaged := s.fork()
-			lost := s.heal(3)
+			damaged := s.Fork()
+			lost := s.Heal(3)
 			for _, r := range lost {
-				if damaged.reads(r) {
+				if reads(damaged, r) {
 					t.Fatalf("r%d could be read, and was given up with %v", r, lost)
 				}
 			}
-			costs[[]string{"none", "1 to 5", "6 to 19", "all"}[min(len(lost), 1)+min(len(lost)/6, 1)+len(lost)/len(s.want)]]++
+			costs[[]string{"none", "1 to 5", "6 to 19", "all"}[min(len(lost), 1)+min(len(lost)/6, 1)+len(lost)/len(s.Want)]]++
 		})
 	}
 	t.Log("replicas lost:", costs)
 }
 
-func (s *site) harm(rng *rand.Rand) {
-	files := append(s.files(".sst"), s.files(".blob")...)
+func harm(s *Site, rng *rand.Rand) {
+	files := append(s.Files(".sst"), s.Files(".blob")...)
 	if len(files) == 0 {
 		return
 	}
 	path := files[rng.IntN(len(files))]
-	switch content, roll := s.read(path), rng.IntN(16); {
+	switch content, roll := s.Read(path), rng.IntN(16); {
 	case roll == 0 || len(content) < 400:
-		s.remove(path)
+		s.Remove(path)
 	case roll == 1:
-		s.replace(path, content[:rng.IntN(len(content))])
+		s.Replace(path, content[:rng.IntN(len(content))])
 	case roll < 5:
-		s.flip(path, len(content)-1-rng.IntN(400)) // Among the metadata.
+		s.Flip(path, len(content)-1-rng.IntN(400)) // Among the metadata.
 	default:
-		s.flip(path, rng.IntN(len(content)))
+		s.Flip(path, rng.IntN(len(content)))
 	}
 }

@@ -1,4 +1,4 @@
-package engine_test
+package salvage_test
 
 import (
 	"errors"
@@ -10,9 +10,11 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 )
 
-func pairsIn(a *engine.Archive, space engine.Space, span ranges.Span) (pairs [][2]string, err error) {
+func pairsIn(a *salvage.Archive, space engine.Space, span ranges.Span) (pairs [][2]string, err error) {
 	err = a.Scan(space, span, func(key, value []byte) bool {
 		pairs = append(pairs, [2]string{string(key), string(value)})
 		return true
@@ -23,28 +25,28 @@ func pairsIn(a *engine.Archive, space engine.Space, span ranges.Span) (pairs [][
 // Whatever an archive does not call unreadable must read, and read as it was written. An older
 // version of a key must never show through a bad block.
 func TestAnArchiveGivesWhatIsSoundAndNothingElse(t *testing.T) {
-	var sites []*site
-	for _, valueBytes := range []int{inlineBytes, separateBytes} {
-		sites = append(sites, newSite(t, valueBytes, nil), newSite(t, valueBytes, compacted), newSite(t, valueBytes, layered), newSite(t, valueBytes, layered))
+	var sites []*Site
+	for _, valueBytes := range []int{InlineBytes, SeparateBytes} {
+		sites = append(sites, NewSite(t, valueBytes, nil), NewSite(t, valueBytes, Compacted), NewSite(t, valueBytes, Layered), NewSite(t, valueBytes, Layered))
 	}
 	partly := 0
 	for seed := range *salvageSeeds / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s, rng := sites[seed%len(sites)].fork(), rand.New(rand.NewPCG(uint64(seed), 1))
-			s.t = t
-			sound, err := engine.OpenArchive(siteDir, s.fork().options())
-			must(t, err)
+			s, rng := sites[seed%len(sites)].Fork(), rand.New(rand.NewPCG(uint64(seed), 1))
+			s.T = t
+			sound, err := salvage.OpenArchive(SiteDir, s.Fork().Options())
+			Must(t, err)
 			defer sound.Close()
 			want, err := sound.Load()
-			must(t, err)
+			Must(t, err)
 			for range 1 + rng.IntN(3)*rng.IntN(2) {
-				s.harm(rng)
+				harm(s, rng)
 			}
-			damaged, err := engine.OpenArchive(siteDir, s.options())
-			must(t, err)
+			damaged, err := salvage.OpenArchive(SiteDir, s.Options())
+			Must(t, err)
 			defer damaged.Close()
 			got, err := damaged.Load()
-			if err != nil && !errors.Is(err, engine.ErrAllLost) {
+			if err != nil && !errors.Is(err, salvage.ErrAllLost) {
 				t.Fatal(err)
 			}
 			for home, records := range got {
@@ -64,13 +66,13 @@ func TestAnArchiveGivesWhatIsSoundAndNothingElse(t *testing.T) {
 }
 
 // compareReadable reports whether some of a replica's keys can be read, and some cannot.
-func compareReadable(t *testing.T, sound, damaged *engine.Archive, home engine.Home) (partly bool) {
-	span := siteSpan(int(home.Range))
+func compareReadable(t *testing.T, sound, damaged *salvage.Archive, home engine.Home) (partly bool) {
+	span := SiteSpan(int(home.Range))
 	unreadable, err := damaged.Unreadable(home.Space, span)
-	must(t, err)
+	Must(t, err)
 	for _, part := range unreadable.Complement().Within(span) {
 		want, err := pairsIn(sound, home.Space, part)
-		must(t, err)
+		Must(t, err)
 		if got, err := pairsIn(damaged, home.Space, part); err != nil || !slices.Equal(got, want) {
 			t.Fatalf("%v, outside %v, has %d pairs for %d: %v", part, unreadable, len(got), len(want), err)
 		}

@@ -1,4 +1,4 @@
-package engine_test
+package salvage_test
 
 import (
 	"bytes"
@@ -14,6 +14,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 )
 
 var (
@@ -25,22 +27,22 @@ var (
 // that every flushed file spans all its 200 ranges. Each case goes on from the one before.
 func BenchmarkSalvage(b *testing.B) {
 	const rangeCount = 200
-	engine.UseRealTimes(b)
+	UseRealTimes(b)
 	dir, opts := filepath.Join(b.TempDir(), "data"), engine.Options{MemoryBytes: 512 << 20}
-	perRange := *salvageBytes / (*salvageValueBytes + len(loadKey(0))) / rangeCount
+	perRange := *salvageBytes / (*salvageValueBytes + len(LoadKey(0))) / rangeCount
 	db, err := engine.Open(dir, opts)
-	must(b, err)
+	Must(b, err)
 	value := bytes.Repeat([]byte{'v'}, *salvageValueBytes)
 	for keys := range slices.Chunk(rand.Perm(rangeCount*perRange), 100) {
 		batch := &engine.Batch{}
 		for _, k := range keys {
-			batch.Add(engine.PutData, engine.Home{Space: 1}, loadKey(k), value)
+			batch.Add(engine.PutData, engine.Home{Space: 1}, LoadKey(k), value)
 		}
 		batch.Add(engine.PutRecord, engine.Home{Space: 1, Range: ranges.RangeID(keys[0] / perRange)}, []byte("p"), nil)
 		db.Write(batch)
-		eventually(b, "the backlog shrinks", func() bool { return db.Backlog() < 16<<20 })
+		Eventually(b, "the backlog shrinks", func() bool { return db.Backlog() < 16<<20 })
 	}
-	must(b, db.Close())
+	Must(b, db.Close())
 
 	for _, c := range []struct {
 		name, pattern string
@@ -56,20 +58,20 @@ func BenchmarkSalvage(b *testing.B) {
 			slices.Reverse(files)
 		}
 		content, err := os.ReadFile(files[0])
-		must(b, err)
+		Must(b, err)
 		content[rand.IntN(len(content)*3/4)] ^= 1
-		must(b, os.WriteFile(files[0], content, 0o600))
-		must(b, os.RemoveAll(dir+".findings")) // Or the salvage would check every file.
-		must(b, engine.NoteDamage(dir, opts, engine.Blame(files[0], c.named)))
+		Must(b, os.WriteFile(files[0], content, 0o600))
+		Must(b, os.RemoveAll(dir+".findings")) // Or the salvage would check every file.
+		Must(b, salvage.NoteDamage(dir, opts, Blame(files[0], c.named)))
 
 		began := time.Now()
-		finding, err := engine.Salvage(dir, opts, func(home engine.Home, _ []engine.Record) (ranges.Span, error) {
-			return ranges.Span{Start: string(loadKey(int(home.Range) * perRange)), End: string(loadKey(int(home.Range+1) * perRange))}, nil
+		finding, err := salvage.Run(dir, opts, func(home engine.Home, _ []engine.Record) (ranges.Span, error) {
+			return ranges.Span{Start: string(LoadKey(int(home.Range) * perRange)), End: string(LoadKey(int(home.Range+1) * perRange))}, nil
 		})
-		must(b, err)
+		Must(b, err)
 		fmt.Printf("%s of %d KB: %v, wrote %d MB, kept %d replicas\n", c.name, len(content)>>10,
 			time.Since(began).Round(time.Millisecond), unsharedBytes(b, dir)>>20, finding.Kept)
-		must(b, os.RemoveAll(dir+".damaged-1"))
+		Must(b, os.RemoveAll(dir+".damaged-1"))
 	}
 }
 
@@ -77,7 +79,7 @@ func largeFiles(b *testing.B, pattern string) []string {
 	paths, _ := filepath.Glob(pattern)
 	return slices.DeleteFunc(paths, func(path string) bool {
 		content, err := os.ReadFile(path)
-		must(b, err)
+		Must(b, err)
 		return len(content) < 64<<10 || bytes.Contains(content, []byte("batches")) // The second is the journal's.
 	})
 }
@@ -85,7 +87,7 @@ func largeFiles(b *testing.B, pattern string) []string {
 // unsharedBytes returns the size of the files in dir that have no other link.
 func unsharedBytes(b *testing.B, dir string) (bytes int64) {
 	entries, err := os.ReadDir(dir)
-	must(b, err)
+	Must(b, err)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 1 {
 			bytes += info.Size()

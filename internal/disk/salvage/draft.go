@@ -1,53 +1,59 @@
-package engine
+package salvage
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
+	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
 // maxEvictions bounds the rounds of compaction that a damaged file may outlast.
 const maxEvictions = 3
 
+// batchBytes is how much a draft gathers for each commit.
+const batchBytes = 4 << 20
+
 // A draft is the DB that a salvage is making. Like a running DB, it stops at the first
 // damage that it meets.
 type draft struct {
-	db    *DB
+	db    *engine.Offline
 	batch *pebble.Batch
 }
 
 // A plan says what a draft takes out, and must copy back from the original.
 type plan struct {
-	cuts []interval // Excised from every table.
+	cuts []interval.Interval // Excised from every table.
 
 	// The values of these blob files are written again. Their keys lie in blobKeys.
 	blobs    map[uint64]bool
-	blobKeys []interval
+	blobKeys []interval.Interval
 }
 
 func (o *original) plan() plan {
 	if o.scope == wholeStore {
-		return plan{cuts: []interval{allKeys}}
+		return plan{cuts: []interval.Interval{interval.All}}
 	}
 	p := plan{cuts: o.holes(), blobs: map[uint64]bool{}}
 	for _, f := range o.files {
 		switch {
-		case o.faults[f.name] == nil:
+		case o.faults[f.Name] == nil:
 		case o.scope == badFiles:
-			p.cuts = append(p.cuts, f.users...)
-		case isBlob(f.name):
-			p.blobs[f.blobID], p.blobKeys = true, append(p.blobKeys, f.users...)
+			p.cuts = append(p.cuts, f.Users...)
+		case dbfiles.IsBlob(f.Name):
+			p.blobs[f.BlobID], p.blobKeys = true, append(p.blobKeys, f.Users...)
 		}
 	}
-	p.cuts, p.blobKeys = union(p.cuts), union(p.blobKeys)
+	p.cuts, p.blobKeys = interval.Union(p.cuts), interval.Union(p.blobKeys)
 	return p
 }
 
@@ -65,18 +71,18 @@ func (s *salvager) draft(o *original, replicas []readableReplica) (string, error
 		shared = nil
 	}
 	return s.edit(shared, func(d *draft) error {
-		var homes []Home
+		var homes []engine.Home
 		for _, r := range replicas {
 			homes = append(homes, r.home)
 		}
-		d.db.crowds.note(homes)
+		d.db.NoteHomes(homes)
 		for _, cut := range p.cuts {
-			keys := pebble.KeyRange{Start: []byte(cut.start), End: []byte(cut.end)}
-			if err := cmp.Or(d.db.pebble.Excise(context.Background(), keys), d.db.Err()); err != nil {
+			keys := pebble.KeyRange{Start: []byte(cut.Start), End: []byte(cut.End)}
+			if err := cmp.Or(d.db.Pebble().Excise(context.Background(), keys), d.db.Err()); err != nil {
 				return err
 			}
 		}
-		var kept []interval
+		var kept []interval.Interval
 		for _, r := range replicas {
 			if err := d.restore(o, p, r); err == nil {
 				kept = append(kept, r.data, r.records)
@@ -86,48 +92,43 @@ func (s *salvager) draft(o *original, replicas []readableReplica) (string, error
 		}
 		s.finding.Kept = len(kept) / 2
 		// This takes the journal too, whose changes are now under their own keys, and the mirror.
-		if err := d.clear(complement(kept)); err != nil {
+		if err := d.clear(interval.Complement(kept)); err != nil {
 			return err
 		}
-		return d.evict(func(f liveFile) bool { return f.virtual || (shared != nil && s.faults[f.name] != nil) })
+		return d.evict(func(f dbfiles.File) bool { return f.Virtual || (shared != nil && s.faults[f.Name] != nil) })
 	})
 }
 
 // edit makes a new directory with the original's shared files, or with none, and has
 // change edit it. It returns the directory once every new file there has been read back.
-func (s *salvager) edit(shared []liveFile, change func(*draft) error) (string, error) {
+func (s *salvager) edit(shared []dbfiles.File, change func(*draft) error) (string, error) {
 	s.drafts++
 	dir := fmt.Sprint(s.dir, draftSuffix, s.drafts)
 	if err := s.share(dir, shared); err != nil {
 		return "", err
 	}
-	d := &draft{db: newDB(dir, s.opts)}
-	return dir, d.db.unlessWedged(func() error {
-		if err := d.db.openBare(false); err != nil {
+	return dir, engine.EditOffline(dir, s.opts, func(db *engine.Offline) error {
+		d := &draft{db: db, batch: db.Pebble().NewBatch()}
+		if err := change(d); err != nil {
 			return err
 		}
-		d.batch = d.db.pebble.NewBatch()
-		err := change(d)
-		if err == nil {
-			err = d.checkNewFiles(shared)
-		}
-		return cmp.Or(d.db.Err(), err, d.db.closePebble(), d.db.Err())
+		return d.checkNewFiles(shared)
 	})
 }
 
 // share links the files into dir, with the manifest and the markers that name it. Pebble
 // changes none of them: each Open begins a new manifest.
-func (s *salvager) share(dir string, files []liveFile) error {
+func (s *salvager) share(dir string, files []dbfiles.File) error {
 	if err := s.fs.MkdirAll(dir, 0o700); err != nil || files == nil {
 		return err
 	}
-	names, err := retryRead(func() ([]string, error) { return s.fs.List(s.dir) })
+	names, err := dbfiles.RetryRead(func() ([]string, error) { return s.fs.List(s.dir) })
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !isManifest(s.fs, name) && !strings.HasPrefix(name, "marker.") })
+	names = slices.DeleteFunc(names, func(name string) bool { return !dbfiles.IsManifest(s.fs, name) && !strings.HasPrefix(name, "marker.") })
 	for _, f := range files {
-		names = append(names, f.name)
+		names = append(names, f.Name)
 	}
 	for _, name := range names {
 		if err := vfs.LinkOrCopy(s.fs, s.fs.PathJoin(s.dir, name), s.fs.PathJoin(dir, name)); err != nil {
@@ -140,25 +141,25 @@ func (s *salvager) share(dir string, files []liveFile) error {
 // restore copies from the original what the plan takes from one replica, and then applies
 // the journal's changes to its records.
 func (d *draft) restore(o *original, p plan, r readableReplica) error {
-	parts := []interval{r.data, r.records}
+	parts := []interval.Interval{r.data, r.records}
 	if r.mirrored {
 		parts = parts[:1]
 	}
 	for _, part := range parts {
 		for _, cut := range p.cuts {
-			if err := o.scan(part.within(cut), nil, d.set); err != nil {
+			if err := o.scan(part.Within(cut), nil, d.set); err != nil {
 				return err
 			}
 		}
 		for _, keys := range p.blobKeys {
-			if err := o.scan(part.within(keys), p.blobs, d.set); err != nil {
+			if err := o.scan(part.Within(keys), p.blobs, d.set); err != nil {
 				return err
 			}
 		}
 	}
 	for _, op := range r.changes {
 		// Adding to a batch without an index cannot fail, so such errors are not checked.
-		if key := appendRecordKey(nil, op.Home, op.Key); op.Kind == PutRecord {
+		if key := engine.RecordKey(op.Home, op.Key); op.Kind == engine.PutRecord {
 			_ = d.batch.Set(key, op.Value, nil)
 		} else {
 			_ = d.batch.Delete(key, nil)
@@ -169,7 +170,7 @@ func (d *draft) restore(o *original, p plan, r readableReplica) error {
 
 func (d *draft) set(key, value []byte) error {
 	_ = d.batch.Set(key, value, nil)
-	if d.batch.Len() < layerBytes {
+	if d.batch.Len() < batchBytes {
 		return nil
 	}
 	return d.commit()
@@ -180,67 +181,45 @@ func (d *draft) commit() error {
 	return cmp.Or(d.batch.Commit(pebble.NoSync), d.db.Err())
 }
 
-// clear deletes the keys in the gaps. Most have none, and then cost no tombstone.
-func (d *draft) clear(gaps []interval) error {
+// clear deletes the keys in the gaps.
+func (d *draft) clear(gaps []interval.Interval) error {
 	if err := d.flush(); err != nil {
 		return err
 	}
-	// A tombstone beyond the highest space would use up the spaces that it covers.
-	highest, err := d.db.highestSpace()
-	if err != nil {
-		return err
-	}
-	used := interval{allKeys.start, string(appendPrefix(nil, highest, math.MaxUint8))}
-	for _, gap := range gaps {
-		gap = gap.within(used)
-		if gap.empty() {
-			continue
-		}
-		it, err := d.db.pebble.NewIter(gap.iterOptions())
-		if err != nil {
-			return err
-		}
-		if it.First() {
-			_ = d.batch.DeleteRange(padded(it.Key()), []byte(gap.end), nil)
-		}
-		if err := it.Close(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return d.db.Clear(gaps, d.batch)
 }
 
 // evict compacts until no unwanted file is in use, and leaves everything flushed. A damaged
 // file that stayed would be found again by the scrub, or by a rewrite of its values. A
 // virtual table would have the values that were cut from it rewritten for ever.
-func (d *draft) evict(unwanted func(liveFile) bool) error {
+func (d *draft) evict(unwanted func(dbfiles.File) bool) error {
 	for round := 0; ; round++ {
 		if err := d.flush(); err != nil {
 			return err
 		}
-		files, err := d.db.liveFiles()
-		files = slices.DeleteFunc(files, func(f liveFile) bool { return !unwanted(f) })
+		files, err := d.db.LiveFiles()
+		files = slices.DeleteFunc(files, func(f dbfiles.File) bool { return !unwanted(f) })
 		if err != nil || len(files) == 0 {
 			return err
 		}
 		if round == maxEvictions {
-			return &damageError{files[0].name, errors.New("compactions do not free it")}
+			return &dbfiles.DamageError{Path: files[0].Name, Cause: errors.New("compactions do not free it")}
 		}
-		var spans []interval
+		var spans []interval.Interval
 		for _, f := range files {
-			for _, bounds := range f.users {
-				if err := d.rewriteKey([]byte(bounds.start)); err != nil {
+			for _, bounds := range f.Users {
+				if err := d.rewriteKey([]byte(bounds.Start)); err != nil {
 					return err
 				}
 				// A table goes whole into a compaction of any of its keys. But it gives up a
 				// blob file only when everything that hides its values has come down on it.
-				if !isBlob(f.name) {
-					bounds.end = bounds.start + "\x00"
+				if !dbfiles.IsBlob(f.Name) {
+					bounds.End = bounds.Start + "\x00"
 				}
 				spans = append(spans, bounds)
 			}
 		}
-		if err := d.compact(union(spans)); err != nil {
+		if err := d.compact(interval.Union(spans)); err != nil {
 			return err
 		}
 	}
@@ -248,7 +227,7 @@ func (d *draft) evict(unwanted func(liveFile) bool) error {
 
 // rewriteKey writes a key as it is. A compaction merely moves a table that overlaps no other.
 func (d *draft) rewriteKey(key []byte) error {
-	value, found, err := getCopy(d.db.pebble, key)
+	value, found, err := d.db.Get(key)
 	if err != nil {
 		return err
 	} else if found {
@@ -261,19 +240,15 @@ func (d *draft) flush() error {
 	if err := d.commit(); err != nil {
 		return err
 	}
-	flushed, err := d.db.pebble.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	return d.db.await(flushed)
+	return d.db.Flush()
 }
 
-func (d *draft) compact(spans []interval) error {
+func (d *draft) compact(spans []interval.Interval) error {
 	if err := d.flush(); err != nil {
 		return err
 	}
 	for _, span := range spans {
-		err := d.db.pebble.Compact(context.Background(), []byte(span.start), []byte(span.end), true)
+		err := d.db.Pebble().Compact(context.Background(), []byte(span.Start), []byte(span.End), true)
 		if err := cmp.Or(d.db.Err(), err); err != nil {
 			return err
 		}
@@ -282,21 +257,21 @@ func (d *draft) compact(spans []interval) error {
 }
 
 // checkNewFiles keeps a disk that spoils what it is given from costing a replica at each salvage.
-func (d *draft) checkNewFiles(shared []liveFile) error {
-	files, err := d.db.liveFiles()
+func (d *draft) checkNewFiles(shared []dbfiles.File) error {
+	files, err := d.db.LiveFiles()
 	if err != nil {
 		return err
 	}
 	for _, f := range files {
-		if len(shared) > 0 && f.number <= shared[len(shared)-1].number {
+		if len(shared) > 0 && f.Number <= shared[len(shared)-1].Number {
 			continue
 		}
-		if faults, err := d.db.inspect(f, nil); err != nil {
+		if faults, err := d.db.Inspect(f, nil); err != nil {
 			return err
-		} else if len(faults) > 0 && isUnreadable(faults[0].Err) {
-			return fmt.Errorf("%s, just written, cannot be read: %w", f.name, syscall.EIO)
+		} else if len(faults) > 0 && dbfiles.IsUnreadable(faults[0].Err) {
+			return fmt.Errorf("%s, just written, cannot be read: %w", f.Name, syscall.EIO)
 		} else if len(faults) > 0 {
-			return fmt.Errorf("%s does not read back as it was just written: %v", f.name, faults[0].Err)
+			return fmt.Errorf("%s does not read back as it was just written: %v", f.Name, faults[0].Err)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package engine_test
+package salvage_test
 
 import (
 	"errors"
@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
+	"github.com/drover-kv/drover/internal/disk/salvage"
 )
 
 // coldReadsFail is a disk that fails every read, under a page cache that holds the files for
@@ -31,15 +33,15 @@ func TestAnOutageCostsNoReplicaAlthoughTheNoteIsCached(t *testing.T) {
 		"the manifest and others": func(string) bool { return true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSite(t, separateBytes, nil)
-			s.hook = coldReadsFail(cached)
-			_, err := s.run()
-			expect(t, "the outage looks like damage", engine.IsDamaged(err), true)
-			if _, err = s.run(); !errors.Is(err, engine.ErrSalvageMustWait) {
+			s := NewSite(t, SeparateBytes, nil)
+			s.Hook = coldReadsFail(cached)
+			_, err := s.Run()
+			Expect(t, "the outage looks like damage", engine.IsDamaged(err), true)
+			if _, err = s.Run(); !errors.Is(err, salvage.ErrMustWait) {
 				t.Errorf("while the disk reads nothing, the salvage should wait; the start ended with: %v", err)
 			}
-			s.hook = nil
-			s.heals()
+			s.Hook = nil
+			s.Heals()
 		})
 	}
 }
@@ -48,37 +50,37 @@ func TestAnOutageCostsNoReplicaAlthoughTheNoteIsCached(t *testing.T) {
 // The node exits at any error of a salvage but ErrSalvageMustWait.
 func TestASalvageWaitsIfItCannotReadBackItsOwnFiles(t *testing.T) {
 	s := noted(t)
-	s.hook = func(op errorfs.Op) error {
-		if _, err := s.mem.Stat(siteDir + "/" + s.mem.PathBase(op.Path)); err != nil && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") {
+	s.Hook = func(op errorfs.Op) error {
+		if _, err := s.Mem.Stat(SiteDir + "/" + s.Mem.PathBase(op.Path)); err != nil && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") {
 			return syscall.EIO // Only new files are missing from the original.
 		}
 		return nil
 	}
-	if _, err := engine.Salvage(siteDir, s.options(), spanOf); !errors.Is(err, engine.ErrSalvageMustWait) {
+	if _, err := salvage.Run(SiteDir, s.Options(), SpanOf); !errors.Is(err, salvage.ErrMustWait) {
 		t.Errorf("got %v", err)
 	}
 }
 
 // The probe of the disk succeeds if the outage has just ended, and that says nothing of the reads before it.
 func TestAnOutageOfAnyLengthDuringASalvageCostsNoReplica(t *testing.T) {
-	outage := newSite(t, separateBytes, nil)
-	outage.hook = failReads("", func() bool { return true })
-	_, err := outage.run()
-	expect(t, "the outage looks like damage", engine.IsDamaged(err), true)
+	outage := NewSite(t, SeparateBytes, nil)
+	outage.Hook = FailReads("", func() bool { return true })
+	_, err := outage.Run()
+	Expect(t, "the outage looks like damage", engine.IsDamaged(err), true)
 	for length := int64(1); length < 80; length += 3 {
 		var reads atomic.Int64
-		s := outage.fork()
-		s.hook = func(op errorfs.Op) error {
+		s := outage.Fork()
+		s.Hook = func(op errorfs.Op) error {
 			cached := op.Kind == errorfs.OpFileRead && strings.HasSuffix(op.Path, "/DAMAGED")
 			if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && !cached && reads.Add(1) <= length {
 				return syscall.EIO
 			}
 			return nil
 		}
-		if _, err := engine.Salvage(siteDir, s.options(), spanOf); err != nil && !errors.Is(err, engine.ErrSalvageMustWait) {
+		if _, err := salvage.Run(SiteDir, s.Options(), SpanOf); err != nil && !errors.Is(err, salvage.ErrMustWait) {
 			t.Fatal(err)
 		}
-		s.hook = nil
-		s.fork().heals()
+		s.Hook = nil
+		s.Fork().Heals()
 	}
 }

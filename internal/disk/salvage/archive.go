@@ -1,11 +1,15 @@
-package engine
+package salvage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
+	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
+	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
 // An Archive is the files of a DB that no longer runs, open for reading: the original that a salvage
@@ -18,9 +22,9 @@ type Archive struct {
 
 // OpenArchive opens dir, which no one else may have open. It and Load fail with ErrAllLost for damage
 // that no replica outlasts. Any other error of an Archive may pass.
-func OpenArchive(dir string, opts Options) (*Archive, error) {
+func OpenArchive(dir string, opts engine.Options) (*Archive, error) {
 	opts.OnFatal = nil
-	opts = opts.withDefaults()
+	opts = opts.WithDefaults()
 	s := &salvager{dir: dir, opts: opts, fs: opts.FS, faults: map[string][]blockcheck.Fault{}}
 	o, err := s.openOriginal()
 	if outage := s.outage.Load(); outage != nil && err != nil {
@@ -35,13 +39,13 @@ func OpenArchive(dir string, opts Options) (*Archive, error) {
 func (a *Archive) Close() { a.close() }
 
 // Load returns the records of every home whose records can be read.
-func (a *Archive) Load() (records map[Home][]Record, err error) {
-	a.spanOf = func(home Home, found []Record) (ranges.Span, error) {
+func (a *Archive) Load() (records map[engine.Home][]engine.Record, err error) {
+	a.spanOf = func(home engine.Home, found []engine.Record) (ranges.Span, error) {
 		records[home] = found
 		return ranges.Span{}, nil
 	}
 	err = a.learning(func() error {
-		records = map[Home][]Record{}
+		records = map[engine.Home][]engine.Record{}
 		_, err := a.readReplicas()
 		return err
 	})
@@ -64,19 +68,19 @@ func (a *Archive) learning(read func() error) error {
 			a.scope = badBlocks
 			return *outage
 		}
-		if !IsDamaged(err) || a.scope == wholeStore {
+		if !engine.IsDamaged(err) || a.scope == wholeStore {
 			return err
 		}
 		blamed := blamedFile(a.fs, err)
-		if a.inspected[blamed] || !slices.ContainsFunc(a.files, func(f liveFile) bool { return f.name == blamed }) {
+		if a.inspected[blamed] || !slices.ContainsFunc(a.files, func(f dbfiles.File) bool { return f.Name == blamed }) {
 			a.scope = wholeStore
 		}
 		for _, f := range a.files {
-			if a.inspected[f.name] || f.name != blamed && a.scope != wholeStore {
+			if a.inspected[f.Name] || f.Name != blamed && a.scope != wholeStore {
 				continue
 			}
-			a.inspected[f.name] = true
-			a.faults[f.name], err = a.db.inspect(f, nil)
+			a.inspected[f.Name] = true
+			a.faults[f.Name], err = a.db.Inspect(f, nil)
 			if err != nil {
 				return err
 			}
@@ -85,13 +89,13 @@ func (a *Archive) learning(read func() error) error {
 }
 
 // Unreadable reads all of span, and returns the keys for which that fails.
-func (a *Archive) Unreadable(space Space, span ranges.Span) (ranges.Spans, error) {
-	whole := intervalOf(dataBounds(space, span))
-	var bad []interval
+func (a *Archive) Unreadable(space engine.Space, span ranges.Span) (ranges.Spans, error) {
+	whole := engine.DataKeys(space, span)
+	var bad []interval.Interval
 	err := a.learning(func() (err error) {
 		bad = nil
-		for _, part := range partition(a.holes()) {
-			bad, err = a.appendUnreadable(bad, part.within(whole))
+		for _, part := range interval.Partition(a.holes()) {
+			bad, err = a.appendUnreadable(bad, part.Within(whole))
 			if err != nil {
 				return err
 			}
@@ -100,9 +104,9 @@ func (a *Archive) Unreadable(space Space, span ranges.Span) (ranges.Spans, error
 	})
 	spans := make([]ranges.Span, len(bad))
 	for i, keys := range bad {
-		spans[i].Start = keys.start[prefixBytes:]
-		if keys.end != whole.end || span.End != "" {
-			spans[i].End = keys.end[prefixBytes:]
+		spans[i].Start = engine.UserKey(keys.Start)
+		if keys.End != whole.End || span.End != "" {
+			spans[i].End = engine.UserKey(keys.End)
 		}
 	}
 	return ranges.Union(spans...), err
@@ -111,31 +115,31 @@ func (a *Archive) Unreadable(space Space, span ranges.Span) (ranges.Spans, error
 // appendUnreadable appends what cannot be read of part, within which no bad block begins or ends.
 // A bad block of a table costs all of part, since nobody knows which keys it held or deleted.
 // A bad value in a blob file costs only its key.
-func (a *Archive) appendUnreadable(bad []interval, part interval) ([]interval, error) {
-	for !part.empty() {
+func (a *Archive) appendUnreadable(bad []interval.Interval, part interval.Interval) ([]interval.Interval, error) {
+	for !part.Empty() {
 		key, first, err := a.firstBadValue(part)
 		switch {
 		case err == nil:
 			return bad, nil
 		case !a.explains(err):
 			return nil, err
-		case key == "" || !isBlob(blamedFile(a.fs, err)):
+		case key == "" || !dbfiles.IsBlob(blamedFile(a.fs, err)):
 			return append(bad, part), nil
 		case first:
-			bad = append(bad, interval{part.start, key + "\x00"}) // This joins a run of bad values into one span.
+			bad = append(bad, interval.Of(part.Start, key+"\x00")) // This joins a run of bad values into one span.
 		default:
-			bad = append(bad, interval{key, key + "\x00"})
+			bad = append(bad, interval.Of(key, key+"\x00"))
 		}
-		part.start = key + "\x00"
+		part.Start = key + "\x00"
 	}
 	return bad, nil
 }
 
 // firstBadValue reads part until that fails. If it fails at a value, it returns that value's key,
 // and whether that was the first in part.
-func (a *Archive) firstBadValue(part interval) (key string, first bool, err error) {
+func (a *Archive) firstBadValue(part interval.Interval) (key string, first bool, err error) {
 	err = a.checked(func() error {
-		it, err := a.db.pebble.NewIter(part.iterOptions())
+		it, err := a.db.NewIter(part)
 		if err != nil {
 			return err
 		}
@@ -144,7 +148,7 @@ func (a *Archive) firstBadValue(part interval) (key string, first bool, err erro
 			at := string(it.Key())
 			if _, err := it.ValueAndErr(); err != nil {
 				key = at
-				return closeIter(it, err)
+				return cmp.Or(err, it.Close())
 			}
 			first = false
 		}
@@ -155,10 +159,10 @@ func (a *Archive) firstBadValue(part interval) (key string, first bool, err erro
 
 var errScanEnded = errors.New("the visitor has ended the scan")
 
-// Scan is Engine's. If it fails, nothing that it has visited can be trusted.
-func (a *Archive) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
-	err := a.scan(intervalOf(dataBounds(space, span)), nil, func(key, value []byte) error {
-		if !visit(key[prefixBytes:], value) {
+// Scan is engine.Engine's. If it fails, nothing that it has visited can be trusted.
+func (a *Archive) Scan(space engine.Space, span ranges.Span, visit func(key, value []byte) bool) error {
+	err := a.scan(engine.DataKeys(space, span), nil, func(key, value []byte) error {
+		if !visit(engine.UserKey(key), value) {
 			return errScanEnded
 		}
 		return nil
@@ -169,8 +173,8 @@ func (a *Archive) Scan(space Space, span ranges.Span, visit func(key, value []by
 	return err
 }
 
-// Get is Engine's. It scans, and so needs no table's filter, which Unreadable has not read.
-func (a *Archive) Get(space Space, key, buf []byte) (value []byte, found bool, err error) {
+// Get is engine.Engine's. It scans, and so needs no table's filter, which Unreadable has not read.
+func (a *Archive) Get(space engine.Space, key, buf []byte) (value []byte, found bool, err error) {
 	err = a.Scan(space, ranges.Span{Start: string(key), End: string(key) + "\x00"}, func(_, stored []byte) bool {
 		value, found = append(buf, stored...), true
 		return false

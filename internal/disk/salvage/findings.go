@@ -1,4 +1,4 @@
-package engine
+package salvage
 
 import (
 	"cmp"
@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
 )
 
 const (
@@ -46,26 +49,26 @@ type note struct {
 	Unfinished int `json:"unfinished"`
 }
 
-// NoteDamage durably asks the next Salvage of dir to deal with an error for which IsDamaged
+// NoteDamage durably asks the next Run of dir to deal with an error for which IsDamaged
 // is true. If a crash comes first nothing is lost: the damage will be met again.
-func NoteDamage(dir string, opts Options, cause error) error {
-	fs := opts.withDefaults().FS
+func NoteDamage(dir string, opts engine.Options, cause error) error {
+	fs := opts.WithDefaults().FS
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	finding := Finding{Time: time.Now(), File: blamedFile(fs, cause), Reason: cause.Error()}
-	return errors.Join(writeJSON(fs, fs.PathJoin(dir, noteName), note{Finding: finding}), syncDir(fs, fs.PathDir(dir)))
+	return errors.Join(writeJSON(fs, fs.PathJoin(dir, noteName), note{Finding: finding}), dbfiles.SyncDir(fs, fs.PathDir(dir)))
 }
 
 // Findings returns the latest findings about the DB in dir, oldest first. They are
 // for operators, so a list that cannot be read counts as empty.
-func Findings(dir string, opts Options) (findings []Finding) {
-	_ = readJSON(opts.withDefaults().FS, dir+findingsSuffix, &findings)
+func Findings(dir string, opts engine.Options) (findings []Finding) {
+	_ = readJSON(opts.WithDefaults().FS, dir+findingsSuffix, &findings)
 	return findings
 }
 
 // earlierFindings leaves out f itself, which an interrupted salvage may have recorded.
-func earlierFindings(dir string, opts Options, f Finding) []Finding {
+func earlierFindings(dir string, opts engine.Options, f Finding) []Finding {
 	return slices.DeleteFunc(Findings(dir, opts), func(other Finding) bool { return other.Time.Equal(f.Time) })
 }
 
@@ -75,8 +78,8 @@ var pebbleFileNumber = regexp.MustCompile(`pebble: file (\d+)`)
 // blamedFile returns the name of the file that err is about, or nothing. For a blob
 // file Pebble tells it only in the error's text, so the result is a hint to be checked.
 func blamedFile(fs vfs.FS, err error) string {
-	if damage, ok := errors.AsType[*damageError](err); ok && damage.path != "" {
-		return fs.PathBase(damage.path)
+	if damage, ok := errors.AsType[*dbfiles.DamageError](err); ok && damage.Path != "" {
+		return fs.PathBase(damage.Path)
 	}
 	if match := pebbleFileNumber.FindStringSubmatch(err.Error()); match != nil {
 		return match[1] + ".blob"
@@ -86,7 +89,7 @@ func blamedFile(fs vfs.FS, err error) string {
 
 // readJSON leaves v as it is if the file can be read but not understood.
 func readJSON(fs vfs.FS, path string, v any) error {
-	text, err := retryRead(func() ([]byte, error) {
+	text, err := dbfiles.RetryRead(func() ([]byte, error) {
 		file, err := fs.Open(path)
 		if err != nil {
 			return nil, err
@@ -114,21 +117,5 @@ func writeJSON(fs vfs.FS, path string, v any) error {
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return renameDurably(fs, path+".new", path)
-}
-
-// renameDurably renames within one directory.
-func renameDurably(fs vfs.FS, from, to string) error {
-	if err := fs.Rename(from, to); err != nil {
-		return err
-	}
-	return syncDir(fs, fs.PathDir(to))
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return dbfiles.RenameDurably(fs, path+".new", path)
 }

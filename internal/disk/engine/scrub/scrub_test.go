@@ -1,4 +1,4 @@
-package engine_test
+package scrub_test
 
 import (
 	"fmt"
@@ -13,9 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine"
+	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
-
-const fullSpeed = 1 << 60
 
 // Reads are answered from the caches, which are filled before the harm is done.
 func TestScrubFindsWhatReadsDoNot(t *testing.T) {
@@ -28,22 +27,22 @@ func TestScrubFindsWhatReadsDoNot(t *testing.T) {
 			t.Run(pattern+" "+name, func(t *testing.T) {
 				dir, fatal := t.TempDir(), make(chan error, 1)
 				db, err := engine.Open(dir, engine.Options{OnFatal: func(err error) { fatal <- err }})
-				must(t, err)
+				Must(t, err)
 				defer db.Close()
 				for i := range 1000 {
-					write(db, engine.Home{Space: 1}, fmt.Sprintf("k%03d=%s", i, separatedValue))
+					Write(db, engine.Home{Space: 1}, fmt.Sprintf("k%03d=%s", i, SeparatedValue))
 				}
-				must(t, db.FlushNow())
-				db.SetScrubRate(fullSpeed)
-				eventually(t, "a clean pass", func() bool { return db.Metrics().ScrubPasses > 0 })
-				scan(t, db, 1, everything)
+				Must(t, db.FlushNow())
+				db.SetScrubRate(FullSpeed)
+				Eventually(t, "a clean pass", func() bool { return db.Metrics().ScrubPasses > 0 })
+				Scan(t, db, 1, Everything)
 
 				paths, _ := filepath.Glob(filepath.Join(dir, pattern))
 				path := slices.Max(paths)
 				content, err := os.ReadFile(path)
-				must(t, err)
-				must(t, harm(path, content))
-				eventually(t, "the node is told", func() bool { return len(fatal) > 0 })
+				Must(t, err)
+				Must(t, harm(path, content))
+				Eventually(t, "the node is told", func() bool { return len(fatal) > 0 })
 				if err := <-fatal; !engine.IsDamaged(err) || !strings.Contains(err.Error(), path) {
 					t.Errorf("told %v", err)
 				}
@@ -53,15 +52,15 @@ func TestScrubFindsWhatReadsDoNot(t *testing.T) {
 }
 
 func TestTheScrubHoldsBackAFindingWhileAnotherNodeStarts(t *testing.T) {
-	s := newSite(t, inlineBytes, nil)
-	s.rot(7)
-	options, answers, fatal := s.options(), make(chan bool), make(chan error, 1)
+	s := NewSite(t, InlineBytes, nil)
+	s.Rot(7)
+	options, answers, fatal := s.Options(), make(chan bool), make(chan error, 1)
 	options.Postpone = func() bool { return <-answers }
 	options.OnFatal = func(err error) { fatal <- err }
-	db, err := engine.Open(siteDir, options)
-	must(t, err)
+	db, err := engine.Open(SiteDir, options)
+	Must(t, err)
 	defer db.Close()
-	db.SetScrubRate(fullSpeed)
+	db.SetScrubRate(FullSpeed)
 	for _, postpone := range []bool{true, true, false} {
 		select {
 		case answers <- postpone:
@@ -69,49 +68,49 @@ func TestTheScrubHoldsBackAFindingWhileAnotherNodeStarts(t *testing.T) {
 			t.Fatalf("the DB stopped out of turn: %v", err)
 		}
 	}
-	expect(t, "damage", engine.IsDamaged(<-fatal), true)
+	Expect(t, "damage", engine.IsDamaged(<-fatal), true)
 }
 
 // Files and manifests come and go under the scrub, and are shortened as they are deleted.
 func TestScrubFindsNothingInABusySoundStore(t *testing.T) {
 	db, err := engine.Open(t.TempDir(), engine.Options{MemoryBytes: 8 << 20})
-	must(t, err)
-	db.SetScrubRate(fullSpeed)
+	Must(t, err)
+	db.SetScrubRate(FullSpeed)
 	rng := rand.New(rand.NewPCG(1, 1))
 	for round := range 40 {
-		view := db.View(1, everything) // Tables then hold several versions of a key.
+		view := db.View(1, Everything) // Tables then hold several versions of a key.
 		for range 2000 {
-			write(db, engine.Home{Space: 1}, fmt.Sprintf("k%04d=%s", rng.IntN(3000), strings.Repeat("v", rng.IntN(2000))))
+			Write(db, engine.Home{Space: 1}, fmt.Sprintf("k%04d=%s", rng.IntN(3000), strings.Repeat("v", rng.IntN(2000))))
 		}
-		home := commitStage(t, db, 2, "a=1", "b="+separatedValue)
+		home := CommitStage(t, db, 2, "a=1", "b="+SeparatedValue)
 		if round%2 == 0 {
-			drop(db, home, everything)
+			Drop(db, home, Everything)
 		}
-		must(t, db.FlushNow())
-		must(t, view.Close())
+		Must(t, db.FlushNow())
+		Must(t, view.Close())
 	}
-	must(t, db.CompactNow())
-	eventually(t, "rewrites end", func() bool { return db.DeadValueBytes() < 2<<20 })
+	Must(t, db.CompactNow())
+	Eventually(t, "rewrites end", func() bool { return db.DeadValueBytes() < 2<<20 })
 	passes := db.Metrics().ScrubPasses
-	eventually(t, "another pass", func() bool { return db.Metrics().ScrubPasses > passes+1 || db.Err() != nil })
-	must(t, db.Close())
+	Eventually(t, "another pass", func() bool { return db.Metrics().ScrubPasses > passes+1 || db.Err() != nil })
+	Must(t, db.Close())
 }
 
 func TestScrubGoesOnAfterARestart(t *testing.T) {
-	s := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
+	s := NewSite(t, InlineBytes, func(s *Site, db *engine.DB) {
 		for range 5 {
-			commitStage(t, db, siteRanges, "a=1")
+			CommitStage(t, db, SiteRanges, "a=1")
 		}
 	})
 	// Each run is stopped at the second file that it reaches, so without a cursor none gets further.
 	reached := map[string]bool{}
-	for range s.files(".sst") {
+	for range s.Files(".sst") {
 		var (
 			mu      sync.Mutex
 			cursors int
 		)
 		stop := make(chan struct{})
-		s.hook = func(op errorfs.Op) error {
+		s.Hook = func(op errorfs.Op) error {
 			mu.Lock()
 			defer mu.Unlock()
 			if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, "SCRUBBED") {
@@ -123,12 +122,12 @@ func TestScrubGoesOnAfterARestart(t *testing.T) {
 			}
 			return nil
 		}
-		db, err := s.open()
-		must(t, err)
-		db.SetScrubRate(fullSpeed)
+		db, err := s.Open()
+		Must(t, err)
+		db.SetScrubRate(FullSpeed)
 		<-stop
-		must(t, db.Close())
-		reached[string(s.read(siteDir+"/SCRUBBED"))] = true
+		Must(t, db.Close())
+		reached[string(s.Read(SiteDir+"/SCRUBBED"))] = true
 	}
-	expect(t, "files reached", len(reached), len(s.files(".sst")))
+	Expect(t, "files reached", len(reached), len(s.Files(".sst")))
 }

@@ -1,4 +1,4 @@
-package engine
+package salvage
 
 import (
 	"errors"
@@ -14,7 +14,9 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/direct"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
+	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
 )
 
 // The directories of a salvage lie beside the DB's own, and take its name with a suffix.
@@ -34,16 +36,16 @@ const (
 	recurrence = time.Hour
 )
 
-// outagePause is how long a salvage waits before it gives up bytes that the disk fails to read.
+// OutagePause is how long a salvage waits before it gives up bytes that the disk fails to read.
 // Tests shorten it.
-var outagePause = 2 * time.Second
+var OutagePause = 2 * time.Second
 
-// ErrSalvageMustWait reports a salvage that the disk could not bear, because it is full or fails.
+// ErrMustWait reports a salvage that the disk could not bear, because it is full or fails.
 // Nothing has changed, and a later salvage may succeed.
-var ErrSalvageMustWait = errors.New("the disk is full or failing, so the data cannot be salvaged")
+var ErrMustWait = errors.New("the disk is full or failing, so the data cannot be salvaged")
 
 // A SpanOf reads from a replica's records which keys of its space belong to it.
-type SpanOf func(Home, []Record) (ranges.Span, error)
+type SpanOf func(engine.Home, []engine.Record) (ranges.Span, error)
 
 // A scope is how much a salvage takes out of its draft, and then copies back in. A wider one
 // costs time and room, but never a replica.
@@ -66,7 +68,7 @@ const (
 // the original. Any other has all its records and all its data. TestSalvageOfRandomDamage checks it.
 type salvager struct {
 	dir    string
-	opts   Options
+	opts   engine.Options
 	fs     vfs.FS
 	spanOf SpanOf
 
@@ -83,21 +85,21 @@ type salvager struct {
 	faults   map[string][]blockcheck.Fault // By the name of each file that must go. A distrusted one has an empty list.
 }
 
-// Salvage deals with the damage that NoteDamage has noted for dir, and returns nil if there
-// is none. It must be called before each Open, since it also finishes an interrupted salvage.
+// Run deals with the damage that NoteDamage has noted for dir, and returns nil if there
+// is none. It must be called before each engine.Open, since it also finishes an interrupted salvage.
 //
 // Afterwards the replicas that could not be read in full are absent, with their records,
 // and all others are as they were. The former files remain: see KeptDirs. IsDamaged is
-// false for every error that Salvage returns.
-func Salvage(dir string, opts Options, spanOf SpanOf) (*Finding, error) {
+// false for every error that Run returns.
+func Run(dir string, opts engine.Options, spanOf SpanOf) (*Finding, error) {
 	opts.OnFatal = nil // A draft that fails is only thrown away.
-	opts = opts.withDefaults()
+	opts = opts.WithDefaults()
 	s := &salvager{dir: dir, opts: opts, fs: opts.FS, spanOf: spanOf, faults: map[string][]blockcheck.Fault{}}
 	switch noted, err := s.salvageIfNoted(); {
-	case isDiskFull(err):
-		return nil, fmt.Errorf("%w in %s: %w", ErrSalvageMustWait, dir, syscall.ENOSPC)
-	case isUnreadable(err):
-		return nil, fmt.Errorf("%w in %s: %v", ErrSalvageMustWait, dir, err)
+	case dbfiles.IsDiskFull(err):
+		return nil, fmt.Errorf("%w in %s: %w", ErrMustWait, dir, syscall.ENOSPC)
+	case dbfiles.IsUnreadable(err):
+		return nil, fmt.Errorf("%w in %s: %v", ErrMustWait, dir, err)
 	case err != nil:
 		return nil, fmt.Errorf("salvage %s: %v", dir, err) // Not wrapped: another note would lead to the same end.
 	case !noted:
@@ -111,7 +113,7 @@ func (s *salvager) salvageIfNoted() (noted bool, err error) {
 		return false, err
 	}
 	var n note
-	if err := readJSON(s.fs, s.notePath(), &n); isMissing(err) {
+	if err := readJSON(s.fs, s.notePath(), &n); dbfiles.IsMissing(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -151,11 +153,11 @@ func (s *salvager) run(n note) error {
 		if outage := s.outage.Swap(nil); outage != nil && s.waited {
 			return *outage
 		} else if outage != nil {
-			err = &damageError{"", *outage} // It may pass.
+			err = &dbfiles.DamageError{Path: "", Cause: *outage} // It may pass.
 		}
 		if err == nil {
 			return s.commit(draft)
-		} else if !IsDamaged(err) || !s.lookHarder(err, len(s.faults) > known) {
+		} else if !engine.IsDamaged(err) || !s.lookHarder(err, len(s.faults) > known) {
 			return err
 		}
 		s.opts.Logger.Warn("the salvage met more damage, and starts over", "err", err)
@@ -171,12 +173,12 @@ func (s *salvager) lookHarder(err error, foundMore bool) bool {
 	unknown := len(s.faults[blamedFile(s.fs, err)]) == 0
 	switch {
 	case s.mayPass(err):
-		time.Sleep(outagePause)
+		time.Sleep(OutagePause)
 		s.waited = true
 		clear(s.faults)
 	case unknown && (!s.checkAll || foundMore):
 		s.checkAll = true
-	case unknown && isUnreadable(err):
+	case unknown && dbfiles.IsUnreadable(err):
 		return false // Reads fail now and then, in files that are sound.
 	case s.scope < wholeStore:
 		s.scope++
@@ -217,20 +219,20 @@ func (s *salvager) attempt() (string, error) {
 
 // findFaults checks the file that the note names, or if that is not enough, all of them.
 func (s *salvager) findFaults(o *original) error {
-	named := slices.IndexFunc(o.files, func(f liveFile) bool { return f.name == s.finding.File })
-	s.checkAll = s.checkAll || (named < 0 && !isManifest(s.fs, s.finding.File)) // Opening has checked the manifest.
+	named := slices.IndexFunc(o.files, func(f dbfiles.File) bool { return f.Name == s.finding.File })
+	s.checkAll = s.checkAll || (named < 0 && !dbfiles.IsManifest(s.fs, s.finding.File)) // Opening has checked the manifest.
 	for i, f := range o.files {
-		if !s.checkAll && i != named && !o.missing[f.name] {
+		if !s.checkAll && i != named && !o.missing[f.Name] {
 			continue
 		}
-		faults, err := o.db.inspect(f, nil)
+		faults, err := o.db.Inspect(f, nil)
 		if err != nil {
 			return err
 		}
 		if len(faults) > 0 && s.mayPass(faults[0].Err) {
-			return &damageError{f.name, faults[0].Err}
+			return &dbfiles.DamageError{Path: f.Name, Cause: faults[0].Err}
 		} else if len(faults) > 0 {
-			s.faults[f.name] = faults
+			s.faults[f.Name] = faults
 		}
 	}
 	return nil
@@ -244,9 +246,9 @@ func (s *salvager) distrust(o *original) bool {
 	switch {
 	case !slices.ContainsFunc(s.earlier, repeats):
 		return false
-	case slices.ContainsFunc(o.files, func(f liveFile) bool { return f.name == name }):
+	case slices.ContainsFunc(o.files, func(f dbfiles.File) bool { return f.Name == name }):
 		s.faults[name] = []blockcheck.Fault{}
-	case !isManifest(s.fs, name): // Any draft has a new manifest.
+	case !dbfiles.IsManifest(s.fs, name): // Any draft has a new manifest.
 		s.scope = wholeStore
 	}
 	return true
@@ -273,19 +275,15 @@ func (s *salvager) probe() error {
 			return fmt.Errorf("%w: %v", syscall.EIO, err)
 		}
 	}
-	r, err := (&DB{opts: s.opts}).openDirect(s.notePath(), nil)
-	if isMissing(err) { // An Archive may have no note.
-		return nil
-	} else if err != nil {
+	if err := (&dbfiles.Inspector{FS: s.fs}).Touch(s.notePath()); !dbfiles.IsMissing(err) { // An Archive may have no note.
 		return err
 	}
-	defer r.file.Close()
-	return r.load(0, min(r.size, 1))
+	return nil
 }
 
 // mayPass reports whether the salvage should wait and look again before it believes err. It
 // does so once, since an outage that stopped the DB may not be over.
-func (s *salvager) mayPass(err error) bool { return isUnreadable(err) && !s.waited }
+func (s *salvager) mayPass(err error) bool { return dbfiles.IsUnreadable(err) && !s.waited }
 
 // commit records the finding, and puts the draft in the original's place.
 func (s *salvager) commit(draft string) error {
@@ -295,12 +293,12 @@ func (s *salvager) commit(draft string) error {
 		return err
 	}
 	if draft == "" {
-		return errors.Join(s.fs.Remove(s.notePath()), syncDir(s.fs, s.dir))
+		return errors.Join(s.fs.Remove(s.notePath()), dbfiles.SyncDir(s.fs, s.dir))
 	}
-	if err := errors.Join(syncDir(s.fs, draft), syncDir(s.fs, s.fs.PathDir(draft))); err != nil {
+	if err := errors.Join(dbfiles.SyncDir(s.fs, draft), dbfiles.SyncDir(s.fs, s.fs.PathDir(draft))); err != nil {
 		return err
 	}
-	if err := renameDurably(s.fs, draft, s.dir+salvagedSuffix); err != nil {
+	if err := dbfiles.RenameDurably(s.fs, draft, s.dir+salvagedSuffix); err != nil {
 		return err
 	}
 	return s.swap()
@@ -320,10 +318,10 @@ func (s *salvager) swap() error {
 	for i := 2; slices.ContainsFunc(kept, func(path string) bool { return s.fs.PathBase(path) == s.fs.PathBase(aside) }); i++ {
 		aside = fmt.Sprint(s.dir, keptSuffix, i)
 	}
-	if err := renameDurably(s.fs, s.dir, aside); err != nil && !isMissing(err) {
+	if err := dbfiles.RenameDurably(s.fs, s.dir, aside); err != nil && !dbfiles.IsMissing(err) {
 		return err
 	}
-	return renameDurably(s.fs, salvaged[0], s.dir)
+	return dbfiles.RenameDurably(s.fs, salvaged[0], s.dir)
 }
 
 func (s *salvager) removeDrafts() error {
@@ -336,13 +334,13 @@ func (s *salvager) removeDrafts() error {
 
 // KeptDirs returns the directories that salvages have replaced in dir's place. Each holds all
 // that was left of the replicas that its salvage gave up. The caller deletes them.
-func KeptDirs(dir string, opts Options) ([]string, error) {
-	return siblings(opts.withDefaults().FS, dir, keptSuffix)
+func KeptDirs(dir string, opts engine.Options) ([]string, error) {
+	return siblings(opts.WithDefaults().FS, dir, keptSuffix)
 }
 
 // siblings returns the paths that begin with dir and suffix.
 func siblings(fs vfs.FS, dir, suffix string) (paths []string, err error) {
-	names, err := retryRead(func() ([]string, error) { return fs.List(fs.PathDir(dir)) })
+	names, err := dbfiles.RetryRead(func() ([]string, error) { return fs.List(fs.PathDir(dir)) })
 	slices.Sort(names)
 	for _, name := range names {
 		if strings.HasPrefix(name, fs.PathBase(dir)+suffix) {
