@@ -52,7 +52,8 @@ A hello still has only the last 32 boots, and the whole history follows. To have
 Doubt had been rare. Once every power cut of the simulator caused one, two bugs in the old rules showed.
 - **A doubt could last for ever on an idle range.** It ends on a message from the leader, which stops sending once a follower has applied everything. The script `second_missed_split_keeps_its_tail` never fell silent. The replica now asks for a heartbeat when it has all answers.
 - **A term could have two leaders.** The rules compared logs, but not terms. A disk that had forgotten its own election in term 2 voted for another in term 2. `TestOldBlocksLoseNothing` found it in 1 seed of 60, and passes 3,000 now. The replica votes only above the terms of the first answers.
-  The latest answers would not do, since the candidate's own term is among them.
+  The latest answers would not do, since the candidate's own term is among them. The first fix also refused pre-votes in such a term, which was wrong: in 1 seed of 1,600 of `TestCopies` the replica that had
+  reached the term lost it in a power cut, no other ever got past it, and the range had no leader. Only real votes are refused.
 
 Doubt can also hide bugs in what a power cut leaves, so the simulator trusts three sound disks in ten at once.
 `chaos` reboots the machines in half of its power cuts, if no other node is away, and demands that each doubt ends unaided.

@@ -375,8 +375,8 @@ func TestACopyDoesNotVoteInATermThatItMayHaveUsed(t *testing.T) {
 	v := newThird(t, Config{Doubted: true})
 	v.tell(2, 2, 3)
 	v.tell(3, 3, 3)
-	if v.grants(2, 3) {
-		t.Error("it helps to give term 3 a second leader")
+	if !v.grants(2, 3) {
+		t.Error("it refuses a pre-vote, so without replica 3 nobody would ever get past term 3")
 	}
 	for _, term := range []ranges.Term{3, 4} {
 		v.must(v.hear(message(raftpb.MsgVote, 2, term, 3, 2, 0), wire.Extra{Term: term}))

@@ -77,12 +77,13 @@ func (q *Inquiry) Silent(own *ranges.Descriptor) (nodes []ranges.NodeID) {
 	return nodes
 }
 
-// MayHaveVoted reports whether the replica may have used its vote in a term, and forgotten it.
+// MayHaveVoted reports whether the replica may have used its vote in a term, and forgotten it. That must not
+// stop a pre-vote: the replica that had reached the term may be gone, and only elections take the others past it.
 func (q *Inquiry) MayHaveVoted(term ranges.Term) bool { return term <= q.spent }
 
-// MayElect reports whether the replica may help a log that ends at end to lead in a term.
-func (q *Inquiry) MayElect(own *ranges.Descriptor, term ranges.Term, end LogEnd) bool {
-	return !q.MayHaveVoted(term) && q.all(own, func(a Answer) bool { return !a.Log.after(end) })
+// MayElect reports whether a log that ends at end is known to have all that committed.
+func (q *Inquiry) MayElect(own *ranges.Descriptor, end LogEnd) bool {
+	return q.all(own, func(a Answer) bool { return !a.Log.after(end) })
 }
 
 // MayFollow reports whether the replica is known not to have helped elect a leader after that of term.

@@ -25,7 +25,7 @@ func TestWhatAnswersAllow(t *testing.T) {
 		"all":                         {three, nil, answers{2: level, 3: level}, true, true, nil},
 		"a longer log":                {three, nil, answers{2: level, 3: {3, LogEnd{3, 11}}}, false, true, nil},
 		"a longer log of an old term": {three, nil, answers{2: level, 3: {3, LogEnd{2, 99}}}, true, true, nil},
-		"a later term":                {three, nil, answers{2: level, 3: {4, level.Log}}, false, false, nil},
+		"a later term":                {three, nil, answers{2: level, 3: {4, level.Log}}, true, false, nil},
 		"all that the old disk knows": {three, moved, answers{2: level, 3: level}, false, false, []ranges.NodeID{4}},
 		"all that vote by now":        {three, moved, answers{2: level, 4: level}, true, true, nil},
 		"an only voter":               {alone, nil, answers{2: level}, false, false, nil},
@@ -35,7 +35,7 @@ func TestWhatAnswersAllow(t *testing.T) {
 			for from, a := range c.answers {
 				q.Hear(from, a, c.told)
 			}
-			elect, follow, silent := q.MayElect(c.own, level.Term+1, level.Log), q.MayFollow(c.own, level.Term), q.Silent(c.own)
+			elect, follow, silent := q.MayElect(c.own, level.Log), q.MayFollow(c.own, level.Term), q.Silent(c.own)
 			if elect != c.elect || follow != c.follow || !slices.Equal(silent, c.silent) {
 				t.Errorf("may elect: %v, may follow: %v, waits for %v", elect, follow, silent)
 			}
