@@ -87,7 +87,7 @@ func printStatus(w io.Writer, s api.Status) {
 	if s.Crowded > 0 {
 		fmt.Fprintln(w, "         The loss of a zone may take those ranges down: let `drover wait` return before you stop one")
 	}
-	if s.RestoreInDoubt {
+	if s.RestoreUncertain {
 		fmt.Fprintf(w, "Restore  perhaps unfinished, of backup %s, which a recovery could not tell: if `drover restore` had succeeded, run `drover restore --dismiss`, and otherwise restore into a new cluster\n", s.Restoring)
 	} else if s.Restoring != "" {
 		fmt.Fprintf(w, "Restore  unfinished, of backup %s, so clients are refused: if `drover restore` has stopped, run it again, or give it up with --dismiss\n", s.Restoring)

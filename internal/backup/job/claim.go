@@ -40,8 +40,8 @@ func (r *restore) firstRecord(ctx context.Context, found worker.Vacancy) (mine w
 	mine = worker.Restore{Backup: r.manifest.ID, Run: rand.Uint64(), Recovery: r.recovery, Gate: r.record.Gate.Reclosed(r.recovery)}
 	switch {
 	case found.Key == nil:
-	case r.record.InDoubt:
-		err = worker.ErrInDoubt
+	case r.record.Uncertain:
+		err = worker.ErrUncertain
 	case r.record.Unproven:
 		err = r.giveWay(ctx, *found.Key)
 	case r.record.Backup == mine.Backup:
@@ -68,7 +68,7 @@ func notEmpty(key api.Key) error {
 // It fails if another run has changed the record meanwhile.
 func (r *restore) claim(ctx context.Context, mine worker.Restore) error {
 	previous := r.record
-	if previous.Backup == mine.Backup && !previous.InDoubt && !previous.Unproven {
+	if previous.Backup == mine.Backup && !previous.Uncertain && !previous.Unproven {
 		return r.close(ctx, mine)
 	}
 	// Checking the backup may have taken hours, and a cluster that has come into use meanwhile must not be closed.
@@ -79,7 +79,7 @@ func (r *restore) claim(ctx context.Context, mine worker.Restore) error {
 	}
 	first, displaces := mine, previous.Backup != "" && !previous.Unproven
 	if displaces {
-		first.Backup, first.InDoubt = previous.Backup, previous.InDoubt // Any keys stay that restore's.
+		first.Backup, first.Uncertain = previous.Backup, previous.Uncertain // Any keys stay that restore's.
 	} else {
 		first.Unproven = true
 	}
@@ -96,8 +96,8 @@ func (r *restore) claim(ctx context.Context, mine worker.Restore) error {
 		return r.swap(ctx, mine)
 	case first.Unproven:
 		return r.giveWay(ctx, *found.Key)
-	case first.InDoubt:
-		return worker.ErrInDoubt
+	case first.Uncertain:
+		return worker.ErrUncertain
 	}
 	return holdsAnother(first.Backup)
 }

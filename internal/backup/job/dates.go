@@ -13,7 +13,7 @@ import (
 )
 
 // Keys age in a backup by the dates of two clusters. Each date is what a majority of the wall clocks in sight vouch for: the
-// nodes' and this machine's. Every doubt is settled so that the keys live longer, so a minority of wrong clocks expires none.
+// nodes' and this machine's. Whatever is not known is settled so that the keys live longer, so a minority of wrong clocks expires none.
 
 const (
 	dateTimeout = 2 * time.Second

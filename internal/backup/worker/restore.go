@@ -36,8 +36,8 @@ type Restore struct {
 	Complete bool `json:"complete"`
 	// Recovery is the cluster's latest when the run began. A later one may have lost keys that were loaded, so the run ends there.
 	Recovery ranges.Recovery `json:"recovery,omitempty"`
-	// InDoubt is set by a recovery that rebuilds the system range. The restore may have ended, so the cluster's keys may be clients'.
-	InDoubt bool `json:"in_doubt,omitempty"`
+	// Uncertain is set by a recovery that rebuilds the system range. The restore may have ended, so the cluster's keys may be clients'.
+	Uncertain bool `json:"in_doubt,omitempty"`
 	// Gate is recorded before any range is sent it, and never falls. It is zero if a version without gates made the record.
 	Gate wire.Gate `json:"gate,omitempty"`
 	// Unproven says that the cluster has yet to be found empty behind the closed gate. Any keys are its clients'.
@@ -156,14 +156,14 @@ var errNoGate = api.Errorf(api.Refused, "this `drover restore` would not keep cl
 
 var errRecovered = api.Errorf(api.Refused, "`drover recover` has run meanwhile, and may have lost keys that were loaded")
 
-// ErrInDoubt refuses to go on with a restore that is InDoubt.
-var ErrInDoubt = api.Errorf(api.Refused, "`drover recover` has rebuilt the system range, and could not tell whether the restore had ended, "+
+// ErrUncertain refuses to go on with a restore that is Uncertain.
+var ErrUncertain = api.Errorf(api.Refused, "`drover recover` has rebuilt the system range, and could not tell whether the restore had ended, "+
 	"so going on might overwrite what clients have written; unless it had succeeded, restore into a new cluster")
 
 // whyChanged explains to a run why r is not the record that it has left.
 func (r Restore) whyChanged() error {
-	if r.InDoubt {
-		return ErrInDoubt
+	if r.Uncertain {
+		return ErrUncertain
 	}
 	return errTakenOver
 }

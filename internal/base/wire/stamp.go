@@ -35,14 +35,14 @@ func NeedsStamp() Response {
 // A Stamper is what a client knows of one range's clock, and gives writes their Request.Stamp.
 //
 // No write applies twice, however wrong it is. A stamp that is too low only has its write refused as Forgotten, and one
-// that is too high has its session kept for longer. The first could end a write in doubt as unknown, so stamps err high.
+// that is too high has its session kept for longer. The first could end an undecided write as unknown, so stamps err high.
 type Stamper struct {
 	reading time.Duration // Zero if there is none.
 	asked   clock.Time    // No later than the sending of the request that brought it.
 	until   clock.Time
 }
 
-// Due reports whether a write that is not in doubt must be preceded by AskClock.
+// Due reports whether a write that is not undecided must be preceded by AskClock.
 func (s *Stamper) Due(now clock.Time) bool { return now >= s.until }
 
 // Stamp returns the stamp of a write that is first sent at now, or zero if there has been no reading.

@@ -54,8 +54,8 @@ type Status struct {
 	// Restoring is the ID of the backup whose restore is running or was interrupted. It is empty
 	// if there is none, and also while no replica of the system range answers.
 	Restoring string `json:"restoring,omitempty"`
-	// RestoreInDoubt says that a recovery could not tell whether that restore had ended, so that it cannot be resumed.
-	RestoreInDoubt bool `json:"restore_in_doubt,omitempty"`
+	// RestoreUncertain says that a recovery could not tell whether that restore had ended, so that it cannot be resumed.
+	RestoreUncertain bool `json:"restore_in_doubt,omitempty"`
 }
 
 // RestoreKey is where the system range keeps the record of the latest restore, as JSON. It is missing before the first.
@@ -63,9 +63,9 @@ const RestoreKey = "restore"
 
 // A RestoreRecord is the part of that record which others than the restore know of. Package worker has the rest.
 type RestoreRecord struct {
-	Backup  string `json:"backup"` // Empty unless the restore is unfinished.
-	Run     uint64 `json:"run"`
-	InDoubt bool   `json:"in_doubt,omitempty"`
+	Backup    string `json:"backup"` // Empty unless the restore is unfinished.
+	Run       uint64 `json:"run"`
+	Uncertain bool   `json:"in_doubt,omitempty"`
 
 	Gate wire.Gate `json:"gate,omitempty"`
 }

@@ -15,23 +15,23 @@ import (
 // restoringTimeout is short, because the status is needed most when the system range is in trouble.
 const restoringTimeout = 250 * time.Millisecond
 
-// restoring returns api.Status.Restoring and RestoreInDoubt, from this node's replica of the system range, which should lead.
-func (a *Agent) restoring(ctx context.Context) (backup string, inDoubt bool) {
+// restoring returns api.Status.Restoring and RestoreUncertain, from this node's replica of the system range, which should lead.
+func (a *Agent) restoring(ctx context.Context) (backup string, uncertain bool) {
 	ctx, cancel := context.WithTimeout(ctx, restoringTimeout)
 	defer cancel()
 	resp, err := coordinatorEnv{a}.Submit(ctx, &wire.Request{Op: wire.Get, Range: ranges.SystemRange, Key: []byte(api.RestoreKey)})
 	if err != nil {
 		held := a.heldRestore(context.WithoutCancel(ctx))
-		return held.Backup, held.InDoubt
+		return held.Backup, held.Uncertain
 	}
 	record := api.DecodeRestore(resp.Value)
-	return record.Backup, record.InDoubt
+	return record.Backup, record.Uncertain
 }
 
 // shareRestore copies the record of a restore to the member list if it has begun or ended, so that it outlasts the system range's nodes.
 func (a *Agent) shareRestore(ctx context.Context, co *coordinator.Coordinator) {
 	held, listed := a.heldRestore(ctx), a.MemberList().Restore
-	if held.Applied != 0 && (held.Backup != listed.Backup || held.InDoubt != listed.InDoubt || held.Gate != listed.Gate) {
+	if held.Applied != 0 && (held.Backup != listed.Backup || held.Uncertain != listed.Uncertain || held.Gate != listed.Gate) {
 		_ = co.NoteRestore(ctx, held) // The next round tries again.
 	}
 }
@@ -51,7 +51,7 @@ func (a *Agent) heldRestore(ctx context.Context) membership.RestoreCopy {
 		go func() { // The disk may have stalled.
 			if value, _, err := db.Get(space, []byte(api.RestoreKey), nil); err == nil {
 				record := api.DecodeRestore(value)
-				held.Backup, held.InDoubt, held.Gate = record.Backup, record.InDoubt, record.Gate
+				held.Backup, held.Uncertain, held.Gate = record.Backup, record.Uncertain, record.Gate
 				found <- held
 			}
 		}()

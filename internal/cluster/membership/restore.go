@@ -10,7 +10,7 @@ import (
 // A RestoreCopy is what one replica of the system range has applied of the record of a restore. It is zero for a node that has none.
 type RestoreCopy struct {
 	Backup     string            `json:"backup"`
-	InDoubt    bool              `json:"in_doubt,omitempty"`
+	Uncertain  bool              `json:"in_doubt,omitempty"`
 	Gate       wire.Gate         `json:"gate,omitempty"`
 	Generation ranges.Generation `json:"generation"`
 	Applied    ranges.Index      `json:"applied"`

@@ -311,7 +311,7 @@ func (b *builder) restartMembers() error {
 
 // restartRestore replaces the record of a restore, which may be older than what the lost stores had. It takes the
 // backup from the member list if that is newer. Even then an unfinished restore may have ended unheard of, and clients
-// may have written since, so it is left in doubt. No command owns the new record, and none has seen it.
+// may have written since, so it is left uncertain. No command owns the new record, and none has seen it.
 func (b *builder) restartRestore() error {
 	stored, _, err := b.get([]byte(api.RestoreKey), nil)
 	if err != nil {
@@ -325,7 +325,7 @@ func (b *builder) restartRestore() error {
 		backup = listed.Backup
 	}
 	value, err := json.Marshal(api.RestoreRecord{
-		Backup: backup, Run: uint64(b.job.Bar.Recovery.FirstGeneration()), InDoubt: backup != "", Gate: max(record.Gate, listed.Gate),
+		Backup: backup, Run: uint64(b.job.Bar.Recovery.FirstGeneration()), Uncertain: backup != "", Gate: max(record.Gate, listed.Gate),
 	})
 	b.changes[api.RestoreKey] = change{value: value}
 	return err

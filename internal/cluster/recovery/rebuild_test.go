@@ -32,7 +32,7 @@ func TestARebuiltSystemRangeHasTheNewestNewsOfARestore(t *testing.T) {
 			changes: map[string]change{api.RestoreKey: {value: fmt.Appendf(nil, `{"backup":%q,"run":7}`, c.replayed), index: 110}},
 		}
 		err := b.restartRestore()
-		if got := api.DecodeRestore(b.changes[api.RestoreKey].value); err != nil || got.Backup != c.want || got.InDoubt != (c.want != "") || got.Run == 7 {
+		if got := api.DecodeRestore(b.changes[api.RestoreKey].value); err != nil || got.Backup != c.want || got.Uncertain != (c.want != "") || got.Run == 7 {
 			t.Errorf("%s: the record is %+v, and should be of %q: %v", name, got, c.want, err)
 		}
 	}

@@ -24,7 +24,7 @@ import (
 // the former content of a recycled file nor a client's value can pass for one.
 //
 // The frame's checksum covers everything but the entries' payloads, and each entry's
-// covers that entry. So a bad payload leaves no doubt about the records around it,
+// covers that entry. So a bad payload says nothing against the records around it,
 // and no payload is summed twice. The header also has a second checksum of the same bytes, of another
 // kind, which only a mend looks at. Version 0.1.0 ignores it, and writes zero in its place.
 const (

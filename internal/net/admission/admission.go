@@ -12,7 +12,7 @@
 // A call without credit waits in the connection's [Gate], unsent, and is refused after
 // [MaxWait]. The wait is what slows callers who retry, so nothing has to recognize them.
 //
-// Lookups of routes and retries of writes in doubt need credit too, or a node that is late would
+// Lookups of routes and retries of undecided writes need credit too, or a node that is late would
 // bring more work on itself. Pings need none, and [Gate.TimeoutFactor] bounds those. Nor do retries at a
 // range that is silent while its node is prompt, nor the one call at a time that [Gate.Scout] lets go.
 //

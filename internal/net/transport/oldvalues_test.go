@@ -12,7 +12,7 @@ import (
 
 func TestALackOfMemoryRefusesNewWritesOfOldValuesFirst(t *testing.T) {
 	const budget = 32 << 20
-	const fresh, old = -time.Hour, 2 * inDoubtAge // No pause of the test makes a fresh one old.
+	const fresh, old = -time.Hour, 2 * undecidedAge // No pause of the test makes a fresh one old.
 	for _, test := range []struct {
 		name string
 		held int

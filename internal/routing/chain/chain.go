@@ -16,7 +16,7 @@
 //   - When NeedsRoute, choose a node and call Aim. While Pinned, the range must stay the same.
 //   - Give the chain a stamp of that range before each Send. If it NeedsStamp, that must not be one that is due.
 //   - When the head is out of time or cannot succeed, or the chain LacksRoom, call GiveUp.
-//   - While InDoubt, keep the chain for the key's next command. Any command ends the doubt.
+//   - While Undecided, keep the chain for the key's next command. Any command decides the write.
 package chain
 
 import (
@@ -63,16 +63,16 @@ type Chain struct {
 	long      bool // The latest of those has met a long value, so the next probably will.
 	lacksRoom bool
 
-	// doubt is set when a write has ended as Unknown, and no link has applied since. Until one
+	// undecided is set when a write has ended as Unknown, and no link has applied since. Until one
 	// has, that write may still apply, even after a leased read or a write of another session.
-	doubt bool
+	undecided bool
 }
 
 // Head returns the oldest command, or nil if there is none.
 func (ch *Chain) Head() *Command { return ch.head }
 
-// InDoubt reports whether a write that has ended could still take effect.
-func (ch *Chain) InDoubt() bool { return ch.doubt }
+// Undecided reports whether a write that has ended could still take effect.
+func (ch *Chain) Undecided() bool { return ch.undecided }
 
 // Pinned reports whether the head may have applied, which only its own range can tell.
 // If it never does, then neither does any link behind it.
@@ -121,7 +121,7 @@ func (c *Command) canServe(later *Command) bool {
 
 // Aim makes Next start again from the head, and says to which range the attempts will go.
 //
-// A new range must be one that a split has since given the key to, so that nothing in doubt can
+// A new range must be one that a split has since given the key to, so that nothing undecided can
 // still apply at the old one. The commands start afresh, and Aim returns the session of the
 // old range, if there was one, for others to use.
 func (ch *Chain) Aim(to ranges.RangeID) (released wire.WriteID) {
@@ -154,7 +154,7 @@ func (ch *Chain) Next() *Command {
 	case c.stage != waiting, c == ch.head:
 		return c
 	case ch.long && ch.limited > 0: // It would only have to be sent again.
-	case ch.doubt && ch.writes == 0 && c.Op.Writes(): // Only reads find out whether the range is back. Unsent, it can still be refused.
+	case ch.undecided && ch.writes == 0 && c.Op.Writes(): // Only reads find out whether the range is back. Unsent, it can still be refused.
 	case ch.head.stage == linked && ch.wouldLink(c) && ch.links < wire.MaxChain && ch.bytes+c.size()-ch.head.size() <= maxBytes:
 		return c
 	}
@@ -162,7 +162,7 @@ func (ch *Chain) Next() *Command {
 }
 
 func (ch *Chain) wouldLink(c *Command) bool {
-	return c.Op.Writes() || ch.writes > 0 || (ch.doubt && !mutant.On("lease-read-in-doubt"))
+	return c.Op.Writes() || ch.writes > 0 || (ch.undecided && !mutant.On("lease-read-while-undecided"))
 }
 
 // An Attempt is one sending of a command.
@@ -275,7 +275,7 @@ func (ch *Chain) Collect() (done Ended) {
 	for c := ch.head; c != nil && c.answered; c = ch.head {
 		if c.stage == linked {
 			ch.count(c, -1)
-			ch.doubt = false // The session has passed the number of every write in doubt.
+			ch.undecided = false // The session has passed the number of every undecided write.
 		}
 		if c.code == wire.TooLong {
 			ch.restartAll()
@@ -306,18 +306,18 @@ func (ch *Chain) GiveUp() (done Ended) {
 	mayApply, pinned := true, ch.Pinned()
 	for c := ch.head; c != nil; c = ch.head {
 		mayApply = mayApply && c.mayApply()
-		c.doubtful = mayApply && c.Op.Writes() && !c.answered
-		ch.doubt = ch.doubt || c.doubtful
+		c.undecided = mayApply && c.Op.Writes() && !c.answered
+		ch.undecided = ch.undecided || c.undecided
 		ch.head = c.next
 		if mutant.On("head-gives-up-alone") && ch.head != nil {
 			return ch.goOnWithout(c)
 		}
 		done.add(c)
 	}
-	if (pinned && !ch.doubt) || mutant.On("unknown-spends-the-session") {
+	if (pinned && !ch.undecided) || mutant.On("unknown-spends-the-session") {
 		ch.session = wire.WriteID{} // A read is still open, and the session's next user could have a lower stamp.
 	}
-	*ch = Chain{home: ch.home, session: ch.session, stamp: ch.stamp, doubt: ch.doubt}
+	*ch = Chain{home: ch.home, session: ch.session, stamp: ch.stamp, undecided: ch.undecided}
 	return done
 }
 
@@ -337,10 +337,10 @@ func (ch *Chain) goOnWithout(old *Command) (done Ended) {
 	return done
 }
 
-// Release takes the session from a chain that is empty and not in doubt, for others to use.
+// Release takes the session from a chain that is empty and not undecided, for others to use.
 // It returns zero if the chain has none.
 func (ch *Chain) Release() (session wire.WriteID) {
-	if ch.head != nil || ch.doubt {
+	if ch.head != nil || ch.undecided {
 		panic("chain: its session is still in use")
 	}
 	session, ch.session, ch.stamp = ch.session, wire.WriteID{}, 0

@@ -160,7 +160,7 @@ func TestALinkThatPassesAnOpenOneHasNoLowerStamp(t *testing.T) {
 	ch.SetStamp(time.Second)
 	sendAll(&ch)
 	if read.Stamp() != time.Minute {
-		t.Errorf("the read that ends the doubt has the stamp %v", read.Stamp())
+		t.Errorf("the deciding read has the stamp %v", read.Stamp())
 	}
 }
 

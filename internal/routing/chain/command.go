@@ -43,11 +43,11 @@ type Command struct {
 	next    *Command
 	sharers *Command // Reads that get this one's outcome, linked by next.
 
-	stage    stage
-	failed   bool // Its latest attempt has come back without an answer.
-	moved    bool // Its range has said wire.Moved, which speaks for every attempt.
-	answered bool
-	doubtful bool // It ended without an answer, and may have applied or may yet.
+	stage     stage
+	failed    bool // Its latest attempt has come back without an answer.
+	moved     bool // Its range has said wire.Moved, which speaks for every attempt.
+	answered  bool
+	undecided bool // It ended without an answer, and may have applied or may yet.
 
 	restarts uint8  // How often it has met wire.TooLong.
 	seen     []byte // What Options.Seen stands for.
@@ -114,7 +114,7 @@ func (c *Command) Outcome() (wire.Response, Outcome) {
 	switch {
 	case c.answered && c.code != wire.ValueLost && c.code != wire.TooLong:
 		return wire.Response{Code: c.code, Value: value, Number: c.number, Detail: c.detail}, Answered
-	case c.doubtful, c.answered && c.code == wire.ValueLost && c.Op.Writes():
+	case c.undecided, c.answered && c.code == wire.ValueLost && c.Op.Writes():
 		return wire.Response{}, Unknown
 	}
 	return wire.Response{}, NotApplied

@@ -76,7 +76,7 @@ func (c *call) sendWithCredit(t target) {
 func (c *call) awaitCredit(t target, now clock.Time) {
 	if c.mayApply() {
 		if t.conn.AwaitFirstCredit(c, c.cost()) {
-			c.credit.since = now // A late answer may end the doubt meanwhile.
+			c.credit.since = now // A late answer may decide the write meanwhile.
 			c.mu.Unlock()
 		} else {
 			c.send(t)

@@ -112,7 +112,7 @@ func TestAKeyQueueKeepsItsOrderThroughRefusalsLostAnswersElectionsAndSplits(t *t
 	wantOutcomes(t, pipeline(r, new(KeyQueue), time.Minute, string(script))(), want...)
 }
 
-func TestAWriteInDoubtCannotOvertakeALaterCommandOfItsKeyQueue(t *testing.T) {
+func TestAnUndecidedWriteCannotOvertakeALaterCommandOfItsKeyQueue(t *testing.T) {
 	for _, later := range []string{"", "r", "i"} {
 		c, r := start(t, 3)
 		mustDo(t, r, increment("k"))
@@ -134,7 +134,7 @@ func TestAWriteInDoubtCannotOvertakeALaterCommandOfItsKeyQueue(t *testing.T) {
 
 		want := map[string][]string{"": {}, "r": {"=1"}, "i": {"2"}}[later]
 		wantOutcomes(t, pipeline(r, keyQueue, time.Minute, later)(), want...)
-		for keyQueue.current.Load() != nil || keyQueue.InDoubt() {
+		for keyQueue.current.Load() != nil || keyQueue.Undecided() {
 			time.Sleep(time.Millisecond)
 		}
 		before := mustDo(t, r, get("k"))

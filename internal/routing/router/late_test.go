@@ -70,7 +70,7 @@ func TestWriteIsNotSentAfterItsDeadline(t *testing.T) {
 }
 
 // A range without a majority holds each attempt before it refuses it, so one is in flight at the deadline.
-func TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent(t *testing.T) {
+func TestAWriteBehindAnUndecidedOneIsRefusedWhileTheRangeIsSilent(t *testing.T) {
 	t.Parallel()
 	for _, script := range [][]string{{"i", "refused"}, {"ri", "refused", "refused"}} {
 		c, r := start(t, 3)
@@ -112,18 +112,18 @@ func TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent(t *testing.T) {
 	}
 }
 
-func TestTheReadThatEndsADoubtGivesAWriteNoMoreTime(t *testing.T) {
+func TestTheDecidingReadGivesAWriteNoMoreTime(t *testing.T) {
 	t.Parallel()
-	wantNoMoreTimeBehindADoubt(t, false)
+	wantNoMoreTimeBehindAnUndecidedWrite(t, false)
 }
 
 // A read of a long value that is sent again after it has applied is told that the value is lost, and starts afresh.
-func TestTheReadThatEndsADoubtGivesNoMoreTimeIfItsValueIsLost(t *testing.T) {
+func TestTheDecidingReadGivesNoMoreTimeIfItsValueIsLost(t *testing.T) {
 	t.Parallel()
-	wantNoMoreTimeBehindADoubt(t, true)
+	wantNoMoreTimeBehindAnUndecidedWrite(t, true)
 }
 
-func wantNoMoreTimeBehindADoubt(t *testing.T, valueLost bool) {
+func wantNoMoreTimeBehindAnUndecidedWrite(t *testing.T, valueLost bool) {
 	c, r := start(t, 3)
 	mustDo(t, r, increment("k"))
 	writes, reads := make(chan struct{}), make(chan struct{})

@@ -128,12 +128,12 @@ func TestDiskFullFailsWithoutRetrying(t *testing.T) {
 	wantPath(t, c, "n1")
 }
 
-// Nothing can end such a write's doubt until there is room, which may take an operator.
-func TestWritesInDoubtEndOnceTheDisksHaveStayedFull(t *testing.T) {
+// Nothing can decide such a write until there is room, which may take an operator.
+func TestUndecidedWritesEndOnceTheDisksHaveStayedFull(t *testing.T) {
 	t.Parallel()
 	const calls = 200
 	c, r := start(t, 3)
-	mustDo(t, r, increment("k")) // After a slow first dial some calls would never be sent, and so never be in doubt.
+	mustDo(t, r, increment("k")) // After a slow first dial some calls would never be sent, and so never be undecided.
 	var sessions sync.Map
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		code := wire.Unknown
@@ -158,7 +158,7 @@ func TestWritesInDoubtEndOnceTheDisksHaveStayedFull(t *testing.T) {
 }
 
 // A disk often fills while an earlier attempt is still in the log, and about to commit.
-func TestAWriteLongInDoubtOutlastsAShortLackOfSpace(t *testing.T) {
+func TestAWriteLongUndecidedOutlastsAShortLackOfSpace(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3)
 	began, refusals := time.Now(), new(atomic.Int32)
@@ -349,7 +349,7 @@ func countUp(ctx context.Context, t *testing.T, r *Router, key string) {
 }
 
 // On a busy machine a refusal is slow to come, and the deadline must not find a retry in flight.
-func TestSlowRefusalsOfARangeWithoutAMajorityLeaveNoDoubt(t *testing.T) {
+func TestSlowRefusalsOfARangeWithoutAMajorityLeaveNothingUndecided(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3)
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
@@ -367,7 +367,7 @@ func TestSlowRefusalsOfARangeWithoutAMajorityLeaveNoDoubt(t *testing.T) {
 }
 
 // The client was idle, or paused, while the leader went, so its connection still looks good.
-func TestAWriteToALeaderThatIsLongGoneLeavesNoDoubt(t *testing.T) {
+func TestAWriteToALeaderThatIsLongGoneLeavesNothingUndecided(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3)
 	gone := make(chan struct{})

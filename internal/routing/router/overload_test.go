@@ -362,7 +362,7 @@ func startWithoutCredit(t *testing.T) (c *routertest.Cluster, r *Router, arrived
 }
 
 // If such writes needed no credit, clients that took one late node for dead would bury the next.
-func TestAWriteInDoubtWaitsForCreditAndIsNeverRefused(t *testing.T) {
+func TestAnUndecidedWriteWaitsForCreditAndIsNeverRefused(t *testing.T) {
 	t.Parallel()
 	c, r, arrived, giveCredit := startWithoutCredit(t)
 	_, done := begin(r, increment("a"), 0)
@@ -383,7 +383,7 @@ func TestAWriteInDoubtWaitsForCreditAndIsNeverRefused(t *testing.T) {
 	}
 }
 
-func TestAWriteWhoseDoubtEndsWhileItWaitsForCreditIsSent(t *testing.T) {
+func TestAWriteThatIsDecidedWhileItWaitsForCreditIsSent(t *testing.T) {
 	t.Parallel()
 	c, r, _, giveCredit := startWithoutCredit(t)
 	c.Intercept(nil)

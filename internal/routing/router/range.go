@@ -71,7 +71,7 @@ type rangeState struct {
 	ticking  bool
 	backoffs int // Since the last answer.
 
-	// The first and the last of the latest series of refusals, for lack of space, of writes in doubt.
+	// The first and the last of the latest series of refusals, for lack of space, of undecided writes.
 	fullSince, fullAt clock.Time
 
 	nextProbe   clock.Time
@@ -312,7 +312,7 @@ func (s *rangeState) overloadedSince(t clock.Time) bool {
 	return clock.Time(s.overloadedAt.Load()) >= t
 }
 
-// noteFull records that a write in doubt was refused for lack of space, and returns for how long such
+// noteFull records that an undecided write was refused for lack of space, and returns for how long such
 // writes have been. One is retried at each tick, so a gap of many ticks ends the series.
 func (s *rangeState) noteFull(now clock.Time) time.Duration {
 	s.mu.Lock()

@@ -34,7 +34,7 @@ func rebuildAfterFirstWrite(c *routertest.Cluster) {
 	})
 }
 
-func TestAWriteInDoubtIsNotSentToTheRangeThatReplacesItsOwn(t *testing.T) {
+func TestAnUndecidedWriteIsNotSentToTheRangeThatReplacesItsOwn(t *testing.T) {
 	c, r := start(t, 3)
 	rebuildAfterFirstWrite(c)
 	_, err := r.Do(t.Context(), increment("k"))
@@ -44,7 +44,7 @@ func TestAWriteInDoubtIsNotSentToTheRangeThatReplacesItsOwn(t *testing.T) {
 	}
 }
 
-func TestAKeyQueueInDoubtGoesOnAtTheRebuiltRange(t *testing.T) {
+func TestAnUndecidedKeyQueueGoesOnAtTheRebuiltRange(t *testing.T) {
 	c, r := start(t, 3)
 	rebuildAfterFirstWrite(c)
 	var queue KeyQueue

@@ -47,7 +47,7 @@ func attemptsAt(c *routertest.Cluster, key string) (found []routertest.Attempt) 
 	return found
 }
 
-func TestAWriteInDoubtStaysWithItsRangeAcrossASplit(t *testing.T) {
+func TestAnUndecidedWriteStaysWithItsRangeAcrossASplit(t *testing.T) {
 	c, r := start(t, 3)
 	script(c, "x", func(serve func() wire.Response) wire.Response {
 		serve()
@@ -64,7 +64,7 @@ func TestAWriteInDoubtStaysWithItsRangeAcrossASplit(t *testing.T) {
 	}
 }
 
-func TestMovedEndsTheDoubt(t *testing.T) {
+func TestMovedDecidesAWrite(t *testing.T) {
 	c, r := start(t, 3)
 	lost := func(func() wire.Response) wire.Response {
 		splitAndLearn(t, c, r)
@@ -80,7 +80,7 @@ func TestMovedEndsTheDoubt(t *testing.T) {
 }
 
 // The refusal of an attempt from before Moved must not be taken for that of a later one.
-func TestALateRefusalFromTheOldRangeClearsNoDoubt(t *testing.T) {
+func TestALateRefusalFromTheOldRangeDecidesNothing(t *testing.T) {
 	c, r := start(t, 3)
 	held := make(chan *transport.Call, 3)
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
@@ -101,7 +101,7 @@ func TestALateRefusalFromTheOldRangeClearsNoDoubt(t *testing.T) {
 	wantOutcome(t, <-done, ErrUnknown)
 }
 
-func TestAWritesAgeCountsFromItsOldestAttemptInDoubt(t *testing.T) {
+func TestAWritesAgeCountsFromItsOldestUndecidedAttempt(t *testing.T) {
 	c, r := start(t, 3)
 	const delay = 200 * time.Millisecond
 	var arrived [2]atomic.Int64

@@ -68,7 +68,7 @@ func TestTheClockIsReadOnlyWhenNoAnswerHasBroughtIt(t *testing.T) {
 	})
 }
 
-func TestAWriteInDoubtKeepsItsStamp(t *testing.T) {
+func TestAnUndecidedWriteKeepsItsStamp(t *testing.T) {
 	eachWay(t, func(t *testing.T, c *routertest.Cluster, write func() error) {
 		lose := answerOnce(wire.Unknown)
 		c.Intercept(func(node ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {

@@ -259,7 +259,7 @@ func TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError(t *testing.T) {
 }
 
 // go-redis sends a command again after LOADING, so an increment could count twice.
-func TestAScriptInDoubtIsNotSentAgain(t *testing.T) {
+func TestAnUndecidedScriptIsNotSentAgain(t *testing.T) {
 	for _, anonymous := range []bool{false, true} {
 		var sent atomic.Int32
 		d := open(t, func(d *frontend) {

@@ -53,7 +53,7 @@ func checkOrderAfter(c *command) error {
 // checkInvariant compares the table with the queue of commands that begins at first.
 func (ks *keys) checkInvariant(first *command) error {
 	unfinished := map[*keyState]int{}
-	for _, k := range ks.doubtful {
+	for _, k := range ks.undecided {
 		unfinished[k] = 0
 	}
 	for c := first; c != nil; c = c.next {
@@ -64,8 +64,8 @@ func (ks *keys) checkInvariant(first *command) error {
 		}
 	}
 	for k, parts := range unfinished {
-		if found, _ := ks.find(k.key); found != k || k.unfinished != parts || k.doubtful != slices.Contains(ks.doubtful, k) {
-			return fmt.Errorf("%q has %d unfinished parts and counts %d; it is in the table: %v, and doubtful: %v", k.key, parts, k.unfinished, found == k, k.doubtful)
+		if found, _ := ks.find(k.key); found != k || k.unfinished != parts || k.undecided != slices.Contains(ks.undecided, k) {
+			return fmt.Errorf("%q has %d unfinished parts and counts %d; it is in the table: %v, and undecided: %v", k.key, parts, k.unfinished, found == k, k.undecided)
 		}
 	}
 	if listed := len(ks.all()); listed != len(unfinished) || listed != ks.count {

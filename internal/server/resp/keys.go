@@ -8,19 +8,19 @@ import (
 	"github.com/drover-kv/drover/internal/routing/router"
 )
 
-// keys is the keys on which a connection has unfinished commands or a doubt. The
+// keys is the keys on which a connection has unfinished commands or an undecided write. The
 // pipeline's lock guards it.
 //
 // It is a hash table of its own, since Go's map cost a command a tenth of its time in the node: commands
 // enter on one core and leave on another, and each of a map's steps was a miss in the processor's cache.
 //
-// Invariant: a key is in buckets exactly while it has unfinished parts or is in doubtful.
+// Invariant: a key is in buckets exactly while it has unfinished parts or is in undecided.
 // The tests' checkInvariant checks it.
 type keys struct {
 	seed      maphash.Seed
 	buckets   []*keyState // A power of two of them, and no fewer than there are keys.
 	count     int
-	doubtful  []*keyState // Their key queues were in doubt when last seen.
+	undecided []*keyState // Their key queues were undecided when last seen.
 	abandoned string      // Why all later commands are refused, if they are.
 }
 
@@ -31,7 +31,7 @@ type keyState struct {
 	collides *keyState // The next in its bucket.
 
 	unfinished int // Parts.
-	doubtful   bool
+	undecided  bool
 }
 
 func newKeys() keys { return keys{seed: maphash.MakeSeed(), buckets: make([]*keyState, 1)} }
@@ -76,7 +76,7 @@ func (ks *keys) check(c *command) {
 	switch {
 	case ks.abandoned != "":
 		c.fail(tryAgain, ks.abandoned)
-	case c.scan != nil && slices.ContainsFunc(ks.doubtful, func(k *keyState) bool { return k.keyQueue.InDoubt() && c.scan.covers(k.key) }):
+	case c.scan != nil && slices.ContainsFunc(ks.undecided, func(k *keyState) bool { return k.keyQueue.Undecided() && c.scan.covers(k.key) }):
 		c.fail(tryAgain, behindFailedWrite) // A scan is in no key queue, so the write could overtake it.
 	}
 }
@@ -100,28 +100,28 @@ func (ks *keys) enter(p *part) {
 // answered notes that a part has ended.
 func (ks *keys) answered(p *part, err error) {
 	k := p.state
-	if err != nil && !k.doubtful && k.keyQueue.InDoubt() {
-		k.doubtful, ks.doubtful = true, append(ks.doubtful, k)
+	if err != nil && !k.undecided && k.keyQueue.Undecided() {
+		k.undecided, ks.undecided = true, append(ks.undecided, k)
 	}
 	p.state = nil
 	k.unfinished--
 	ks.removeIfUnused(k)
 }
 
-// sweep forgets the doubts that have ended.
+// sweep forgets the keys whose writes have been decided.
 func (ks *keys) sweep() {
-	ks.doubtful = slices.DeleteFunc(ks.doubtful, func(k *keyState) bool {
-		if k.keyQueue.InDoubt() {
+	ks.undecided = slices.DeleteFunc(ks.undecided, func(k *keyState) bool {
+		if k.keyQueue.Undecided() {
 			return false
 		}
-		k.doubtful = false
+		k.undecided = false
 		ks.removeIfUnused(k)
 		return true
 	})
 }
 
 func (ks *keys) removeIfUnused(k *keyState) {
-	if k.unfinished > 0 || k.doubtful {
+	if k.unfinished > 0 || k.undecided {
 		return
 	}
 	link := ks.bucket(k.hash)

@@ -59,7 +59,7 @@ func (t *tally) add(c *command, observe func(Replies)) {
 	default:
 		key.kind = Read
 	}
-	if c.inDoubt() {
+	if c.undecided() {
 		key.failed = unknown
 	}
 	for i := range t.used {

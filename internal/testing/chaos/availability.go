@@ -154,7 +154,7 @@ func (a *availability) checkRefusal(p *probe, line []rangeVersion, at attempt) (
 	case at.outcome == lincheck.Answered:
 		what = "was answered"
 	case at.outcome == lincheck.Unknown && !mute:
-		what = "was left in doubt"
+		what = "was left undecided"
 	default:
 		return v, false
 	}

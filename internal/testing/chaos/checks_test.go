@@ -148,7 +148,7 @@ func TestARangeWithoutAMajorityMustRefuse(t *testing.T) {
 		"refused":         {attempt{14 * second, 18 * second, lincheck.NotApplied, nil}, ""},
 		"under the lease": {attempt{11 * second, 11 * second, lincheck.Answered, nil}, ""},
 		"answered":        {attempt{14 * second, 14 * second, lincheck.Answered, nil}, "was answered"},
-		"in doubt":        {attempt{14 * second, 15 * second, lincheck.Unknown, nil}, "in doubt"},
+		"undecided":       {attempt{14 * second, 15 * second, lincheck.Unknown, nil}, "undecided"},
 		"left hanging":    {attempt{14 * second, 22 * second, lincheck.NotApplied, nil}, "kept waiting"},
 	} {
 		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}

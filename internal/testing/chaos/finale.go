@@ -37,7 +37,7 @@ func (r *run) finale(ctx context.Context) error {
 
 // outage takes the majority from some ranges, but not from the system range, so that status goes on
 // answering. It kills one node and isolates another, whose leaders must give up. It then kills that
-// one too, since a write through a Redis port may stay in doubt while any link is cut.
+// one too, since a write through a Redis port may stay undecided while any link is cut.
 func (r *run) outage(ctx context.Context, rng *rand.Rand) error {
 	isolated, killed, found := r.majorityToTake(rng)
 	if !found {

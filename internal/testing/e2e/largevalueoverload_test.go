@@ -73,7 +73,7 @@ func overloadWithLargeValues(t *testing.T) (peak, rate float64) {
 			check(t, db.Warm(testContext(t)))
 			dbs = append(dbs, db)
 		}
-		var served, inDoubt atomic.Int64
+		var served, undecided atomic.Int64
 		var callers sync.WaitGroup
 		began := time.Now()
 		for i := range clients * depth {
@@ -83,7 +83,7 @@ func overloadWithLargeValues(t *testing.T) (peak, rate float64) {
 					dbs[i%clients].Start(client.Put(key, value), callTimeout, func(_ client.Result, err error) { ended <- err })
 					switch err := <-ended; {
 					case errors.Is(err, client.ErrUnknown):
-						inDoubt.Add(1)
+						undecided.Add(1)
 					case err != nil:
 						time.Sleep(10 * time.Millisecond)
 					case time.Since(began) < length:
@@ -93,7 +93,7 @@ func overloadWithLargeValues(t *testing.T) (peak, rate float64) {
 			})
 		}
 		callers.Wait()
-		return float64(served.Load()) / length.Seconds(), inDoubt.Load()
+		return float64(served.Load()) / length.Seconds(), undecided.Load()
 	}
 	peak, _ = load(1, 4, 3*time.Second)
 	rate, unknown := load(*largeOverloadClients, *largeOverloadCalls / *largeOverloadClients, 12*time.Second)
@@ -116,7 +116,7 @@ func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
 	c.wait("--even")
 	value := make([]byte, wire.MaxValueBytes)
 	rand.Read(value)
-	var inDoubt atomic.Int64
+	var undecided atomic.Int64
 	var callers sync.WaitGroup
 	began := time.Now()
 	for i := range 200 {
@@ -125,13 +125,13 @@ func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
 			defer db.Close()
 			for ; time.Since(began) < 5*time.Second; time.Sleep(10 * time.Millisecond) {
 				if err := db.Set(t.Context(), key(i), value, 0).Err(); err != nil && !strings.HasPrefix(err.Error(), "TRYAGAIN") {
-					inDoubt.Add(1)
+					undecided.Add(1)
 				}
 			}
 		})
 	}
 	callers.Wait()
-	if n := inDoubt.Load(); n > 0 {
+	if n := undecided.Load(); n > 0 {
 		t.Errorf("%d writes were neither served nor refused", n)
 	}
 }

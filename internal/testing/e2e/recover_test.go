@@ -44,8 +44,8 @@ func (c cluster) wipeAndStart(nodes ...*localcluster.Node) {
 
 // counters increments one key in each range, until it is stopped.
 type counters struct {
-	stop            func()
-	acked, doubtful [storedRanges]int64
+	stop             func()
+	acked, undecided [storedRanges]int64
 }
 
 func counterKey(r int) []byte { return fmt.Appendf(nil, "r%02d/counter", r) }
@@ -61,7 +61,7 @@ func startCounters(t *testing.T, db *client.Client) *counters {
 				if _, err := db.Increment(ctx, counterKey(r), 1); err == nil {
 					c.acked[r]++
 				} else if errors.Is(err, client.ErrUnknown) {
-					c.doubtful[r]++
+					c.undecided[r]++
 				}
 			}
 		})
@@ -76,8 +76,8 @@ func (c *counters) check(t *testing.T, db *client.Client, r api.Recovery) {
 		check(t, err)
 		count, _ := strconv.ParseInt(string(value), 10, 64)
 		listed := slices.ContainsFunc(r.Spans, func(s api.DeadSpan) bool { return s.Span().Contains(counterKey(i)) })
-		if count > c.acked[i]+c.doubtful[i] || count < c.acked[i] && !listed {
-			t.Errorf("%s is %d after %d increments and %d in doubt; its span is listed: %v", counterKey(i), count, c.acked[i], c.doubtful[i], listed)
+		if count > c.acked[i]+c.undecided[i] || count < c.acked[i] && !listed {
+			t.Errorf("%s is %d after %d increments and %d undecided; its span is listed: %v", counterKey(i), count, c.acked[i], c.undecided[i], listed)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 // A Redis connection ends with its node. The client must still know what became of each command:
 // one without a reply was not applied. Connections to the other nodes see nothing.
-func TestARollingRestartLeavesNoRedisCommandInDoubt(t *testing.T) {
+func TestARollingRestartLeavesNoRedisCommandUndecided(t *testing.T) {
 	c := start(t, localcluster.Options{})
 	l := c.load()
 	ctx, stop := context.WithCancel(t.Context())

@@ -155,13 +155,13 @@ func TestARestoreDoesNotGoOnOnceTheSystemRangeIsRebuilt(t *testing.T) {
 	h.asRestore(wire.Request{Op: wire.Put, Key: []byte("a"), Options: wire.Options{TTL: -1}}) // This deletes it.
 	h.run("restore", "--from", s3URL)
 	h.contents().mustEqual(t, h.data)
-	if s := h.status(); s.Restoring != "" || s.RestoreInDoubt {
+	if s := h.status(); s.Restoring != "" || s.RestoreUncertain {
 		t.Errorf("the status still shows a restore of %s", s.Restoring)
 	}
 }
 
 // Only the lost nodes have seen the restore end, so only the operator can tell.
-func TestADoubtAboutARestoreCanBeDismissed(t *testing.T) {
+func TestAnUncertainRestoreCanBeDismissed(t *testing.T) {
 	needsCores(t, 2)
 	h := holdRestore(t)
 	want := dataset{"a": "perhaps from a client"}
@@ -181,7 +181,7 @@ func TestADoubtAboutARestoreCanBeDismissed(t *testing.T) {
 	for range 2 {
 		h.run("restore", "--dismiss")
 	}
-	if s := h.status(); s.Restoring != "" || s.RestoreInDoubt {
+	if s := h.status(); s.Restoring != "" || s.RestoreUncertain {
 		t.Errorf("the status still shows a restore of %s", s.Restoring)
 	}
 

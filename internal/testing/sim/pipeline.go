@@ -214,8 +214,8 @@ func (pl *pipeline) hear(attempt chain.Attempt, resp wire.Response) {
 
 func (pl *pipeline) giveUp() {
 	pl.report(pl.chain.GiveUp(), false)
-	if pl.chain.InDoubt() {
-		pl.c.count("chain-in-doubt")
+	if pl.chain.Undecided() {
+		pl.c.count("chain-undecided")
 	}
 	pl.advance(0)
 }

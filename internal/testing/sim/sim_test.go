@@ -34,8 +34,8 @@ var rareStates = []string{
 	"entry-rots", "restart-for-lost-entry", "start-with-lost-entry",
 	"replica-damaged", "snapshot-broken", "snapshot-without-room", "split-many",
 	"split-races-snapshot", "two-configs-behind", "voter-takes-snapshot", "write-answered-after-unknown",
-	"zombie-told", "zombie-wakes", "doubt-ended-by-moved", "write-answered-across-split", "retry-forgotten",
-	"chain-in-doubt", "chain-retried-across-split", "link-out-of-order", "link-value-lost", "link-too-long", "key-swept",
+	"zombie-told", "zombie-wakes", "decided-by-moved", "write-answered-across-split", "retry-forgotten",
+	"chain-undecided", "chain-retried-across-split", "link-out-of-order", "link-value-lost", "link-too-long", "key-swept",
 }
 
 // TestSeeds runs seeds on all cores:

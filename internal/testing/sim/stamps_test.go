@@ -84,7 +84,7 @@ func TestAStampRefusesAForgottenWriteThatClaimsToBeNew(t *testing.T) {
 }
 
 // The clock is read just before the range forgets its last session, which was used at that very reading.
-func TestAWriteInDoubtOutlastsTheSessionsOfAQuietRange(t *testing.T) {
+func TestAnUndecidedWriteOutlastsTheSessionsOfAQuietRange(t *testing.T) {
 	s := newStampedScript(t)
 	s.expectOutput("increment x\nwait 5900ms\nincrement x first-delayed=20s\nsessions n1",
 		"increment x: ok 1\nincrement x: ok 2\nn1 keeps 80 bytes of sessions\n")
@@ -92,7 +92,7 @@ func TestAWriteInDoubtOutlastsTheSessionsOfAQuietRange(t *testing.T) {
 }
 
 // A restart costs the range's clock all the time for which it was quiet.
-func TestAWriteInDoubtOutlastsTheTimeThatItsRangeLoses(t *testing.T) {
+func TestAnUndecidedWriteOutlastsTheTimeThatItsRangeLoses(t *testing.T) {
 	s := newStampedScript(t)
 	s.run("increment x\nwait 3m")
 	s.expectOutput("increment x first-delayed=20s retrying=15s &\ncrash\nstart\nwait 25s", "increment x: ok 2\n")
@@ -184,7 +184,7 @@ func TestASmallFollowerOfALargeLeaderKeepsFewSessions(t *testing.T) {
 
 // The range's clock stands still while its nodes are down, so the client's stamp is that far ahead. A flood
 // keeps the leader far over its budget. If it also uses up the room for such stamps, the write has to wait.
-func TestAWriteInDoubtIsNotGivenUpForItsStamp(t *testing.T) {
+func TestAnUndecidedWriteIsNotGivenUpForItsStamp(t *testing.T) {
 	for within, flood := range map[time.Duration]int{2 * time.Second: 110, 20 * time.Second: 130} {
 		t.Run(within.String(), func(t *testing.T) {
 			f := flooder{script: newLimitedScript(t, 1, 8<<10), answers: map[wire.Code]int{}}

@@ -54,7 +54,7 @@ func (t *tally) keepWriting(cl *client, n *counter) {
 	if t.stopped {
 		return
 	}
-	// A put must be the first to apply, so a counter whose put is in doubt is given up.
+	// A put must be the first to apply, so a counter whose put is undecided is given up.
 	if n == nil || len(n.writes) == counterDigits || c.chance(0.2) || n.ttl > 0 && n.writes[0].outcome != wire.OK {
 		n = &counter{key: fmt.Appendf(userKey(c.IntN(c.profile.keys)), "/%d-%d", c.IntN(10), len(t.counters))}
 		n.ttl = sometimes(c.dice, 0.5, c.between(5*time.Second, time.Minute), longTTL)

@@ -108,14 +108,14 @@ func (l ledger) span() (tail, head uint32) {
 	return uint32(l.issued/2) - liveEvents, uint32(l.issued+1) / 2
 }
 
-// doubts holds writes that may apply at any time, and events whose insert and
+// undecidedWrites holds writes that may apply at any time, and events whose insert and
 // delete may have applied in any order or not at all. It grows only with faults.
-type doubts struct {
+type undecidedWrites struct {
 	mu sync.Mutex
 	of map[item]map[version]bool
 }
 
-func (d *doubts) add(it item, v version) {
+func (d *undecidedWrites) add(it item, v version) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.of[it] == nil {
@@ -124,13 +124,13 @@ func (d *doubts) add(it item, v version) {
 	d.of[it][v] = true
 }
 
-func (d *doubts) has(it item, v version) bool {
+func (d *undecidedWrites) has(it item, v version) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.of[it][v]
 }
 
-func (d *doubts) any(it item) bool {
+func (d *undecidedWrites) any(it item) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return len(d.of[it]) > 0

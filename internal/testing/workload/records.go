@@ -58,7 +58,7 @@ func (w *Workload) versionFault(it item, before, after ledger, v version) string
 		return fmt.Sprintf("version %d has not been issued", v)
 	case after.void.has(after.issued, v):
 		return fmt.Sprintf("version %d was refused", v)
-	case before.overwritten(v) && !w.doubts.has(it, v):
+	case before.overwritten(v) && !w.undecided.has(it, v):
 		return fmt.Sprintf("version %d is stale: %d was acknowledged before this was sent", v, before.acked)
 	}
 	return ""
@@ -84,7 +84,7 @@ func (w *Workload) putRecord(op *Op, lose bool) *Op {
 
 func (w *Workload) checkPutRecord(op *Op, resp *wire.Response) {
 	if resp.Code == wire.Unknown {
-		w.doubts.add(op.item, op.version)
+		w.undecided.add(op.item, op.version)
 	}
 	l, mu := w.lock(op)
 	l.end(op.version)
@@ -105,7 +105,7 @@ func (w *Workload) checkPutRecord(op *Op, resp *wire.Response) {
 		}
 	case kind == wire.CompareAndSet && resp.Code == wire.No:
 		alone := op.before.certain() && after.issued == op.version
-		if alone && op.expected == op.before.acked && !w.doubts.any(op.item) {
+		if alone && op.expected == op.before.acked && !w.undecided.any(op.item) {
 			w.violation(op, "did not swap, though the key must hold version %d", op.expected)
 		}
 	case kind == wire.PutIfAbsent && resp.Code == wire.No:
@@ -178,7 +178,7 @@ func (w *Workload) turnQueue(depot int) *Op {
 	seq, inserts := eventOf(v)
 	it := eventItem(w.part.nth(depot), seq)
 	if !inserts && !d.events.ended(insertOf(seq)) {
-		w.doubts.add(it, 0)
+		w.undecided.add(it, 0)
 	}
 	d.mu.Unlock()
 
@@ -192,7 +192,7 @@ func (w *Workload) turnQueue(depot int) *Op {
 
 func (w *Workload) checkTurnQueue(op *Op, resp *wire.Response) {
 	if resp.Code != wire.OK {
-		w.doubts.add(op.item, 0)
+		w.undecided.add(op.item, 0)
 	}
 	if answered(resp) && resp.Code != wire.OK {
 		w.violation(op, "code %d from a write with no condition", resp.Code)
@@ -234,7 +234,7 @@ func (w *Workload) checkGetEvent(op *Op, resp *wire.Response) {
 func (w *Workload) eventFault(it item, before, after ledger, value []byte, found bool) string {
 	seq := it.slot - firstEventSlot
 	if !found {
-		if before.ended(insertOf(seq)) && deleteOf(seq) > after.issued && !w.doubts.any(it) {
+		if before.ended(insertOf(seq)) && deleteOf(seq) > after.issued && !w.undecided.any(it) {
 			return "an acknowledged event is missing"
 		}
 		return ""
@@ -242,7 +242,7 @@ func (w *Workload) eventFault(it item, before, after ledger, value []byte, found
 	switch v, ok := w.versionOf(it, value); {
 	case !ok || v != 0 || insertOf(seq) > after.issued:
 		return fmt.Sprintf("%d bytes that were never written to this key: %.16x", len(value), value)
-	case before.ended(deleteOf(seq)) && !w.doubts.any(it):
+	case before.ended(deleteOf(seq)) && !w.undecided.any(it):
 		return "a deleted event is back"
 	}
 	return ""

@@ -189,7 +189,7 @@ func (w *Workload) adoptDepot(op *Op, resp *wire.Response) {
 	}
 }
 
-// adoptQueue puts in doubt whatever the earlier load's failed writes left amiss.
+// adoptQueue takes as undecided whatever the earlier load's failed writes left amiss.
 func (w *Workload) adoptQueue(depot int, c *cursor) {
 	id, present := w.part.nth(depot), map[uint32]bool{}
 	queue := ledger{issued: 2 * liveEvents}
@@ -206,7 +206,7 @@ func (w *Workload) adoptQueue(depot int, c *cursor) {
 	tail, head := queue.span()
 	for seq := range head {
 		if present[seq] != (seq >= tail) {
-			w.doubts.add(eventItem(id, seq), 0)
+			w.undecided.add(eventItem(id, seq), 0)
 		}
 	}
 	d := &w.depots[depot]

@@ -25,12 +25,12 @@ func (p Part) nth(i int) int   { return i*p.Of + p.Index }
 // A Workload is one part of the data, and what is known of it. It is safe for
 // concurrent use.
 type Workload struct {
-	layout Layout
-	part   Part
-	depots []depot
-	hot    []hotKey
-	shared sharedKeys
-	doubts doubts
+	layout    Layout
+	part      Part
+	depots    []depot
+	hot       []hotKey
+	shared    sharedKeys
+	undecided undecidedWrites
 
 	mu         sync.Mutex
 	violations Violations
@@ -54,9 +54,9 @@ func New(layout Layout, part Part) (*Workload, error) {
 	}
 	w := &Workload{
 		layout: layout, part: part,
-		depots: make([]depot, part.count(layout.Depots+layout.Ballast)),
-		hot:    make([]hotKey, part.count(hotKeys)),
-		doubts: doubts{of: map[item]map[version]bool{}},
+		depots:    make([]depot, part.count(layout.Depots+layout.Ballast)),
+		hot:       make([]hotKey, part.count(hotKeys)),
+		undecided: undecidedWrites{of: map[item]map[version]bool{}},
 	}
 	w.shared.keys = min(sharedKeyCount, part.count(layout.Depots))
 	for i := range w.depots {

@@ -128,7 +128,7 @@ func failure(op wire.Op, text string) (wire.Response, error) {
 		// The caller cannot tell why. As overload, the run counts and reports it.
 		return wire.Response{}, fmt.Errorf("%w: %w: %s", router.ErrNotApplied, router.ErrOverloaded, text)
 	case word == "UNKNOWN":
-		return wire.Response{}, fmt.Errorf("%w: %s", doubtOf(op), text)
+		return wire.Response{}, fmt.Errorf("%w: %s", lostAnswerOf(op), text)
 	case strings.Contains(text, "not an integer"):
 		return wire.Response{Code: wire.NotInteger}, nil
 	}

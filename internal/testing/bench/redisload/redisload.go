@@ -217,7 +217,7 @@ func (c *conn) readLoop() {
 	}
 	broken := c.fail(cmp.Or(err, errors.New("a reply to no command")))
 	for ; c.awaits(); c.head = (awaited{}) {
-		c.head.done(wire.Response{}, fmt.Errorf("%w: %w", doubtOf(c.head.op), broken))
+		c.head.done(wire.Response{}, fmt.Errorf("%w: %w", lostAnswerOf(c.head.op), broken))
 	}
 }
 
@@ -243,8 +243,8 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 }
 
-// doubtOf returns what it means that an operation may have run.
-func doubtOf(op wire.Op) error {
+// lostAnswerOf returns what it means that an operation may have run.
+func lostAnswerOf(op wire.Op) error {
 	if op.Writes() {
 		return router.ErrUnknown
 	}

@@ -25,7 +25,7 @@ type Row struct {
 	keys       []ledger
 
 	mu         sync.Mutex
-	doubts     map[write]bool // Writes that failed, and so may apply at any time.
+	undecided  map[write]bool // Writes that failed, and so may apply at any time.
 	violations int
 	examples   []string
 }
@@ -43,7 +43,7 @@ type write struct {
 
 // NewRow returns a row of keys that are all missing. valueBytes is a multiple of 8.
 func NewRow(prefix string, seed uint64, keys, valueBytes int) *Row {
-	return &Row{prefix: prefix, seed: seed, valueBytes: valueBytes, keys: make([]ledger, keys), doubts: map[write]bool{}}
+	return &Row{prefix: prefix, seed: seed, valueBytes: valueBytes, keys: make([]ledger, keys), undecided: map[write]bool{}}
 }
 
 // Len returns the number of keys.
@@ -92,7 +92,7 @@ func (r *Row) End(key int, acknowledged bool) {
 		l.raise(v)
 	} else {
 		r.mu.Lock()
-		r.doubts[write{key, v}] = true
+		r.undecided[write{key, v}] = true
 		r.mu.Unlock()
 	}
 	l.writing.Store(false)
@@ -118,7 +118,7 @@ func (r *Row) Check(key int, floor Version, value []byte) {
 		r.Violation(key, "%d bytes that were never written to this key: %.16x", len(value), value)
 	case w.version >= floor:
 		l.raise(w.version)
-	case !r.inDoubt(w):
+	case !r.isUndecided(w):
 		r.Violation(key, "version %d is stale: %d was acknowledged or read before this was sent", w.version, floor)
 	}
 }
@@ -135,10 +135,10 @@ func (r *Row) writeOf(key int, value []byte) (w write, ok bool) {
 	return w, differs == 0 && w.version > 0
 }
 
-func (r *Row) inDoubt(w write) bool {
+func (r *Row) isUndecided(w write) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.doubts[w]
+	return r.undecided[w]
 }
 
 // Violation counts an answer that no correct store could have given.

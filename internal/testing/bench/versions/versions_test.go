@@ -12,7 +12,7 @@ func TestCheck(t *testing.T) {
 		row.End(key, acknowledged)
 		return value
 	}
-	overwritten, doubtful, latest, foreign := put(r, 0, true), put(r, 0, false), put(r, 0, true), put(r, 1, true)
+	overwritten, undecided, latest, foreign := put(r, 0, true), put(r, 0, false), put(r, 0, true), put(r, 1, true)
 	open, _ := r.Begin(0)
 	if _, ok := r.Begin(0); ok {
 		t.Error("two writes to one key are open")
@@ -29,7 +29,7 @@ func TestCheck(t *testing.T) {
 		violations int
 	}{
 		{"the latest", latest, 0},
-		{"a failed write that applied late", doubtful, 0},
+		{"a failed write that applied late", undecided, 0},
 		{"an overwritten one", overwritten, 1},
 		{"nothing", nil, 1},
 		{"another key's", foreign, 1},
