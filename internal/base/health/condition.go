@@ -37,7 +37,7 @@ func (c *Condition) Verdict() Verdict { return c.verdict }
 
 // Convicts reports whether enough of a node's peers find fault with it for that to be a fact
 // about the node, and not about one link or one observer.
-func Convicts(witnesses, peers int) bool { return witnesses >= 2 && 2*witnesses > peers }
+func Convicts(observers, peers int) bool { return observers >= 2 && 2*observers > peers }
 
 const (
 	firstBackoff   = 10 * time.Second

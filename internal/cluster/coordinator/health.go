@@ -22,25 +22,25 @@ import (
 // that says that it cannot replicate is believed.
 func (c *Coordinator) judgeTrouble() {
 	type charge struct {
-		witnesses int
+		observers int
 		verdict   health.Verdict
 	}
 	charges := map[ranges.NodeID]charge{}
 	for _, m := range c.memberList.Members {
-		witness := c.nodes[m.ID]
-		if witness.silent || witness.peers.Live == 0 {
+		observer := c.nodes[m.ID]
+		if observer.silent || observer.peers.Live == 0 {
 			continue
 		}
-		for _, v := range witness.peers.Verdicts {
+		for _, v := range observer.peers.Verdicts {
 			if v.Verdict != health.DiskFull { // A full node still serves reads and deletes.
-				charges[v.Node] = charge{charges[v.Node].witnesses + 1, v.Verdict}
+				charges[v.Node] = charge{charges[v.Node].observers + 1, v.Verdict}
 			}
 		}
 	}
 	for _, m := range c.memberList.Members {
 		n, charged := c.nodes[m.ID], charges[m.ID]
 		trouble := n.peers.Verdicts.On(m.ID)
-		if trouble == health.OK && health.Convicts(charged.witnesses, n.peers.Peers) {
+		if trouble == health.OK && health.Convicts(charged.observers, n.peers.Peers) {
 			trouble = charged.verdict
 		}
 		if trouble != n.trouble && !n.silent && !m.Dead {
@@ -57,17 +57,17 @@ func (c *Coordinator) judgeTrouble() {
 // heardByPeers reports whether most of a node's peers report, and all of those exchange heartbeats with it.
 // Such a node serves, whatever has become of its own reports, and its replicas are as good as any.
 func (c *Coordinator) heardByPeers(id ranges.NodeID) bool {
-	peers, witnesses := 0, 0
+	peers, observers := 0, 0
 	for peer := range c.planner.Peers(id) {
 		peers++
-		if witness := c.nodes[peer]; witness != nil && !witness.silent && witness.peers.Peers > 0 {
-			if witness.peers.Verdicts.On(id) != health.OK {
+		if observer := c.nodes[peer]; observer != nil && !observer.silent && observer.peers.Peers > 0 {
+			if observer.peers.Verdicts.On(id) != health.OK {
 				return false
 			}
-			witnesses++
+			observers++
 		}
 	}
-	return 2*witnesses > peers
+	return 2*observers > peers
 }
 
 // why returns the reason that a node is not live.

@@ -33,8 +33,8 @@ func TestTheClusterIsNotEvenWhileADeadNodeIsAboutToReturn(t *testing.T) {
 func TestADeadNodeThatItsPeersCannotReachStaysDeadUnderANewPlanner(t *testing.T) {
 	r := newRig(t)
 	r.must(r.Set(t.Context(), "dead-after", "5s"))
-	for _, witness := range []ranges.NodeID{1, 2} {
-		r.reports[witness].Peers = ranges.PeerView{Peers: 2, Live: 1, Verdicts: ranges.NodeVerdicts{{Node: 3, Verdict: health.Unreachable}}}
+	for _, observer := range []ranges.NodeID{1, 2} {
+		r.reports[observer].Peers = ranges.PeerView{Peers: 2, Live: 1, Verdicts: ranges.NodeVerdicts{{Node: 3, Verdict: health.Unreachable}}}
 	}
 	r.pass(10 * time.Second)
 	r.succeed()

@@ -59,7 +59,7 @@ func (t *Tracker) compare(now clock.Time) {
 	if now.Sub(t.comparedAt) < Interval/2 {
 		return // This interval was cut short, and has too few probes.
 	}
-	subjects, sharing, witnesses, accusers := t.subjects[:0], 0, 0, 0
+	subjects, sharing, observers, accusers := t.subjects[:0], 0, 0, 0
 	for _, p := range t.order {
 		if p.shared == 0 || !p.HeardLately(now) {
 			p.delays, p.last.Finds = health.Delays{}, health.Prompt
@@ -75,13 +75,13 @@ func (t *Tracker) compare(now clock.Time) {
 			accusers++
 		}
 		if p.last.Finds != health.Prompt {
-			witnesses++
+			observers++
 		}
 	}
 	health.Compare(t.comparedAt, now, subjects, &t.Commits)
 	t.subjects, t.comparedAt = subjects, now
 	t.accused, t.accusedByMost = accusers > 0, health.Convicts(accusers, sharing)
-	t.slow, t.urgency = health.Convicts(witnesses, sharing), health.Urgency(subjects)
+	t.slow, t.urgency = health.Convicts(observers, sharing), health.Urgency(subjects)
 }
 
 // Slow reports whether this node finds p slow, or did a moment ago.

@@ -51,7 +51,7 @@ func TestAWriteOfAFrozenClientAppliesOnce(t *testing.T) {
 	}
 }
 
-// The same for a node's Redis port. Its own node has stood still with it, and so is no witness, and the leader has died.
+// The same for a node's Redis port. Its own node has stood still with it, and the leader has died.
 func TestAWriteThroughAFrozenNodeAppliesOnce(t *testing.T) {
 	needsCores(t, 2)
 	const counters = 20

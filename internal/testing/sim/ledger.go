@@ -50,8 +50,8 @@ type diskRecord struct {
 	through map[ranges.Term]ranges.Index // The last entry of each term.
 }
 
-// A witness is what the ledger remembers about one process.
-type witness struct {
+// A processLedger is what the ledger remembers about one process.
+type processLedger struct {
 	local      []ranges.RangeID
 	localKnown bool
 	seen       map[ranges.RangeID]replica.Status
@@ -66,7 +66,9 @@ type burial struct {
 	at      raftlog.Position
 }
 
-func newWitness() witness { return witness{seen: map[ranges.RangeID]replica.Status{}} }
+func newProcessLedger() processLedger {
+	return processLedger{seen: map[ranges.RangeID]replica.Status{}}
+}
 
 func (r *rangeLedger) latest() *ranges.Descriptor { return r.descs[len(r.descs)-1] }
 
