@@ -75,7 +75,7 @@ func (p *Planner) assignFollowUps(c *candidate, staying, targets []*node) {
 
 // overbooked reports whether so many follow-up moves are reserved for n that it should get no more
 // for now.
-func overbooked(n *node) bool { return n.reserved >= 2*receiveWindowBytes }
+func overbooked(n *node) bool { return n.reserved >= 2*receiveDocketBytes }
 
 // scatterCost scores putting n in a copyset with others; lower is better. Each new peer lowers the
 // cost if one of the two nodes lacks peers, and otherwise raises it.
@@ -126,7 +126,7 @@ func (p *Planner) scheduleFollowUp(ri *rangeInfo) {
 	switch {
 	case p.paused || ri.underReplicated || ri.unavailable || !h.to.takesForBalance() || !p.allows(&ri.nodes, h):
 		p.change(ri, func() { ri.followUps = nil })
-	case ri.fitsWindows(h, ranges.Balance):
+	case ri.fitsDockets(h, ranges.Balance):
 		p.scheduleMove(ri, ranges.Balance, replicaReason, h, ri.followUps[1:]...)
 	}
 }

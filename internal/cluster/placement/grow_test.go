@@ -126,7 +126,7 @@ func TestANewPlannerCarriesOn(t *testing.T) {
 	m.wantFewMoves(4, 0.02)
 }
 
-func TestWindowsBoundMovesByCountAndBytes(t *testing.T) {
+func TestDocketsBoundMovesByCountAndBytes(t *testing.T) {
 	for bytes, want := range map[int64]int{1 << 20: 48, 256 << 20: 3, 274e6: 3} {
 		m := even(t, 6, 1000, 0)
 		for _, r := range m.ranges {

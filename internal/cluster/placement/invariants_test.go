@@ -14,7 +14,7 @@ func TestEachBrokenInvariantIsFound(t *testing.T) {
 		"a peer counted twice":     func(_ *Planner, ri *rangeInfo) { ri.nodes[0].link(ri.nodes[1], +1) },
 		"an uncounted outage":      func(_ *Planner, ri *rangeInfo) { ri.unavailable = true },
 		"a change outside change":  func(_ *Planner, ri *rangeInfo) { ri.Bytes++ },
-		"a window that has leaked": func(_ *Planner, ri *rangeInfo) { ri.nodes[0].receiving++ },
+		"a docket that has leaked": func(_ *Planner, ri *rangeInfo) { ri.nodes[0].receiving++ },
 	} {
 		m := newModel(t, 1)
 		m.join(3)

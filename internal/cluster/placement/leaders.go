@@ -42,7 +42,7 @@ func (p *Planner) balanceLeaders() {
 	for len(givers) > 0 && !p.outOfBudget() {
 		from := givers[0]
 		switch {
-		case from.leaderSurplus() <= slack || from.transfers >= transferWindow:
+		case from.leaderSurplus() <= slack || from.transfers >= transferDocket:
 			givers = givers[1:]
 		case p.transferDirectly(from) || p.transferByChain(from, deadEnds):
 			p.leaderBalancing.lastOperation = p.now
@@ -87,7 +87,7 @@ func (p *Planner) transferDirectly(from *node) bool {
 			return true
 		}
 		for _, to := range ri.nodes.all() {
-			if !p.transferHelps(from, to) || to.transfers >= transferWindow || ri.cutOff(to, nil) {
+			if !p.transferHelps(from, to) || to.transfers >= transferDocket || ri.cutOff(to, nil) {
 				continue
 			}
 			gain := p.fair[requests].closer(ri, hop{from, to}, float64(from.planned.leaders-to.planned.leaders), 0)
@@ -120,7 +120,7 @@ func (p *Planner) transferByChain(from *node, deadEnds map[*node]bool) bool {
 				return true
 			}
 			for _, n := range ri.nodes.all() {
-				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfers >= transferWindow || ri.cutOff(n, nil) {
+				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfers >= transferDocket || ri.cutOff(n, nil) {
 					continue
 				}
 				via[n], reached = ri, append(reached, n)

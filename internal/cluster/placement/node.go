@@ -10,18 +10,18 @@ import (
 )
 
 const (
-	// A move takes up as much of a window as its range has bytes, and at least leastMoveBytes. So a
+	// A move takes up as much of a docket as its range has bytes, and at least leastMoveBytes. So a
 	// node receives 48 small ranges at a time, or three large ones. The receiver paces the snapshots.
-	// The window only has to keep the receiver's queue from running dry between two reports, without
+	// The docket only has to keep the receiver's queue from running dry between two reports, without
 	// pinning logs for moves that must wait.
-	receiveWindowBytes = 768 << 20
-	sendWindowBytes    = 2 * receiveWindowBytes
+	receiveDocketBytes = 768 << 20
+	sendDocketBytes    = 2 * receiveDocketBytes
 	leastMoveBytes     = 16 << 20
 
 	// The most leadership transfers that may be pending at one node: to even out leaders, and to evict
 	// them from a slow or draining node.
-	transferWindow = 16
-	evictionWindow = 512
+	transferDocket = 16
+	evictionDocket = 512
 
 	// A node gets no leaders until it has had time to catch up. One that was
 	// slow waits longer, since it may only look well because it leads nothing.
@@ -78,7 +78,7 @@ type node struct {
 	leaderShare float64
 	capped      bool // Its share is what it has, because it can take no more.
 
-	receiving, sending, reserved int64 // Bytes of its windows that pending moves take up, and of follow-up moves to it.
+	receiving, sending, reserved int64 // Bytes of its dockets that pending moves take up, and of follow-up moves to it.
 	incoming, outgoing           int   // Pending moves.
 	transfers                    int   // Pending leadership transfers, to or from it.
 
@@ -158,8 +158,8 @@ func (n *node) link(other *node, delta int) {
 	}
 }
 
-// fits reports whether a window has room. An empty one takes a range of any size.
-func fits(used, cost, window int64) bool { return used == 0 || used+cost <= window }
+// fits reports whether a docket has room. An empty one takes a range of any size.
+func fits(used, cost, docket int64) bool { return used == 0 || used+cost <= docket }
 
 // sample calls visit with up to limit of n's ranges, until visit returns false.
 //

@@ -230,7 +230,7 @@ func (p *Planner) SetPaused(paused bool) { p.paused = paused }
 func (p *Planner) SetOverloaded(overloaded bool) { p.overloaded = overloaded }
 
 // Plan returns the operations to send now, which the caller may keep. Urgent work
-// goes first, and so has the first claim on the windows.
+// goes first, and so has the first claim on the dockets.
 func (p *Planner) Plan(now clock.Time) []Operation {
 	p.now, p.visits, p.ops = now, 0, nil
 	if !p.wasComplete && p.complete() {
@@ -279,7 +279,7 @@ func (p *Planner) PlanRepairs(now clock.Time) []Operation {
 		}
 		h := hop{need.from, p.chooseReplacementTarget(ri, need)}
 		if h.to != nil && h.to.accepts() && !h.to.Slow && !ri.nodes.staked(h) &&
-			p.allowsMeanwhile(&ri.nodes, h) && !ri.cutOff(h.to, h.from) && ri.fitsWindows(h, need.claim()) {
+			p.allowsMeanwhile(&ri.nodes, h) && !ri.cutOff(h.to, h.from) && ri.fitsDockets(h, need.claim()) {
 			p.scheduleMove(ri, need.priority(), need.reason, h)
 		}
 	})

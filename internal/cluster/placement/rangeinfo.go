@@ -107,12 +107,12 @@ func (ri *rangeInfo) receiver() *node {
 	return nil
 }
 
-// cost returns how much of a window a move of ri takes up.
+// cost returns how much of a docket a move of ri takes up.
 func (ri *rangeInfo) cost() int64 { return max(ri.Bytes, leastMoveBytes) }
 
-// intake returns how much of the receive window a move of the given cost takes up. It is capped so
+// intake returns how much of the receive docket a move of the given cost takes up. It is capped so
 // that a receiver has several senders however large the ranges are: one of them may be slow.
-func intake(cost int64) int64 { return min(cost, receiveWindowBytes/3) }
+func intake(cost int64) int64 { return min(cost, receiveDocketBytes/3) }
 
 // change applies a change to ri, and keeps all that is derived from it in step.
 func (p *Planner) change(ri *rangeInfo, apply func()) {

@@ -83,17 +83,17 @@ func (p *Planner) levelShares() {
 }
 
 // fill raises z's shares to level, or as far as z has room.
-func (z *zone) fill(level, fitsWindows float64) {
+func (z *zone) fill(level, room float64) {
 	open := 0.0
 	for _, n := range z.nodes {
 		if n.capped {
-			fitsWindows -= n.share
+			room -= n.share
 		} else {
 			open++
 		}
 	}
-	if open > 0 && level*open > fitsWindows {
-		level, z.full = max(fitsWindows, 0)/open, true
+	if open > 0 && level*open > room {
+		level, z.full = max(room, 0)/open, true
 	}
 	for _, n := range z.nodes {
 		if !n.capped {

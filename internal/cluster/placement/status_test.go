@@ -100,8 +100,8 @@ func TestMovesBetweenZonesDoNotHoldUpARepair(t *testing.T) {
 	m.copied = func(ranges.NodeID) bool { return false }
 	m.run(time.Minute)
 	for _, n := range m.Planner.nodes {
-		if n.receiving > receiveWindowBytes || n.sending > sendWindowBytes {
-			t.Errorf("%v has no room left in its windows for a repair: it receives %d bytes, and sends %d", n.ID, n.receiving, n.sending)
+		if n.receiving > receiveDocketBytes || n.sending > sendDocketBytes {
+			t.Errorf("%v has no room left in its dockets for a repair: it receives %d bytes, and sends %d", n.ID, n.receiving, n.sending)
 		}
 	}
 	m.history = nil

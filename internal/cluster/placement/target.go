@@ -61,7 +61,7 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, need need) (best *node)
 		// The objections are the bits of the cost, so each outweighs all later ones. A drain would
 		// rather wait for a busy node that is below its share than move a replica twice. A range
 		// that is missing a replica would not.
-		busy := !ri.fitsWindows(h, priority)
+		busy := !ri.fitsDockets(h, priority)
 		objections := [...]bool{
 			slices.Contains(ri.abandoned, n), // A repair or a drain of this range has come to nothing there.
 			ri.nodes.staked(h),
