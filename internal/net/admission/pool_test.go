@@ -16,7 +16,7 @@ func TestConnectionsThatWakeTogetherShareOnePool(t *testing.T) {
 		if granted > fullPool {
 			t.Errorf("%d is granted of a pool of %d", granted, fullPool)
 		}
-		for range 2 * reviewsPerCensus {
+		for range 2 * reviewsPerHeadcount {
 			p.Review(0, 0)
 		}
 	}
@@ -44,7 +44,7 @@ func TestLongRoundsShrinkThePool(t *testing.T) {
 func TestSmallCallsGetAShareLikeLargeOnes(t *testing.T) {
 	var p Pool
 	members, large := make([]Member, 101), CostOf(true, 1<<20)
-	for range 3 * reviewsPerCensus {
+	for range 3 * reviewsPerHeadcount {
 		p.Review(1, 1)
 		for i := range members {
 			p.Heard(&members[i])
@@ -56,7 +56,7 @@ func TestSmallCallsGetAShareLikeLargeOnes(t *testing.T) {
 	if share := p.Heard(&members[0]).Share; share < large/3 || share > large/2+p.BareShare() {
 		t.Errorf("beside calls that cost %d, the share is %d", large, share)
 	}
-	for range 2 * reviewsPerCensus {
+	for range 2 * reviewsPerHeadcount {
 		p.Review(1, 1)
 		for i := range members {
 			p.Heard(&members[i])

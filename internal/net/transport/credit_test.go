@@ -133,7 +133,7 @@ func TestAConnectionsFirstLargeCallRaisesTheOthersShare(t *testing.T) {
 	for range 100 {
 		s.grantor.pool.Heard(new(admission.Member))
 	}
-	s.grantor.periodEnds = time.Hour // So the census stands, and no ping renews the grant.
+	s.grantor.periodEnds = time.Hour // So the headcount stands, and no ping renews the grant.
 	s.grantor.mu.Unlock()
 	req := &wire.Request{Op: wire.Put, Range: 2, Key: []byte("k"), Value: make([]byte, wire.MaxValueBytes), ID: wire.WriteID{Session: 1, Seq: 1}}
 	for connect(t, addr, nil).Send(req, clock.Now().Add(time.Hour), make(waiter, 2)) == ErrStale { // On a slow machine.
