@@ -3,7 +3,7 @@
 // the Redis port.
 //
 // A call is sent only with credit. A connection's credit is what the node answers on it
-// in one [Horizon], plus the share of a [Pool] that the node grants it. By Little's law,
+// in one [Horizon], plus the portion of a [Pool] that the node grants it. By Little's law,
 // the first part keeps the connection's calls waiting for about Horizon, wherever they queue:
 // in a socket, on the node or at its followers. The second part lets a connection start and
 // grow. It is the same for all connections, so busy ones converge on equal rates, and the

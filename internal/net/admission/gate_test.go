@@ -17,7 +17,7 @@ func at(d time.Duration) clock.Time { return clock.Time(time.Hour + d) }
 func shutGate(congested bool) (*Gate[string], Ticket) {
 	g := NewGate[string]()
 	g.Advance(at(0))
-	g.SetGrant(Grant{Share: 1, Congested: congested})
+	g.SetGrant(Grant{Portion: 1, Congested: congested})
 	return &g, g.Sent(WriteCost)
 }
 
@@ -115,7 +115,7 @@ func TestAQueueIsBounded(t *testing.T) {
 // Each caller queues its next call as soon as one is admitted, as a Redis pipeline does.
 func TestAPauseStarvesNoCallerOfAShortQueue(t *testing.T) {
 	g := NewGate[string]()
-	g.SetGrant(Grant{Share: 4 * WriteCost, Congested: true})
+	g.SetGrant(Grant{Portion: 4 * WriteCost, Congested: true})
 	var inFlight []Ticket
 	for g.Open() {
 		inFlight = append(inFlight, g.Sent(WriteCost))
@@ -170,7 +170,7 @@ func TestEachCallLeavesTheGateOnce(t *testing.T) {
 			g.Answered(inFlight[0], rng.IntN(2) == 0)
 			inFlight = inFlight[1:]
 		case roll < 80:
-			g.SetGrant(Grant{Share: Cost(rng.IntN(3)) * WriteCost, Congested: rng.IntN(2) == 0})
+			g.SetGrant(Grant{Portion: Cost(rng.IntN(3)) * WriteCost, Congested: rng.IntN(2) == 0})
 		case roll < 90:
 			now = now.Add(time.Duration(rng.Int64N(int64(MaxWait / 4))))
 			g.Advance(now)
@@ -230,7 +230,7 @@ func TestAPartyThatFillsTheQueueGetsHalfOfTheCredit(t *testing.T) {
 func TestAScoutIsTakenFromTheQueue(t *testing.T) {
 	g := NewGate[string]()
 	g.Advance(at(0))
-	g.Sent(AssumedShare)
+	g.Sent(AssumedPortion)
 	for _, call := range []string{"a", "b", "y", "c", "z"} {
 		g.Wait(call, WriteCost, at(0))
 	}
@@ -254,7 +254,7 @@ func TestScoutsGoOneAtATime(t *testing.T) {
 	g := NewGate[string]()
 	g.Advance(at(0))
 	ticket := g.Sent(WriteCost)
-	g.Sent(AssumedShare)
+	g.Sent(AssumedPortion)
 	want := func(when string, now, lastServed time.Duration, want bool) {
 		t.Helper()
 		if got := g.Scout(at(now), at(lastServed)); got != want {
@@ -268,11 +268,11 @@ func TestScoutsGoOneAtATime(t *testing.T) {
 	want("while one is out", 2*Late-1, Late-1, false)
 	want("once that is served", Late+1, Late, true)
 	want("once that is late", 2*Late+1, Late, true)
-	g.SetGrant(Grant{Share: AssumedShare, Congested: true})
+	g.SetGrant(Grant{Portion: AssumedPortion, Congested: true})
 	want("at a congested node", 4*Late, 0, false)
-	g.SetGrant(Grant{Share: AssumedShare - 1})
+	g.SetGrant(Grant{Portion: AssumedPortion - 1})
 	want("at a crowded node", 4*Late, 0, false)
-	g.SetGrant(Grant{Share: AssumedShare})
+	g.SetGrant(Grant{Portion: AssumedPortion})
 	g.Advance(at(4 * Late))
 	g.Answered(ticket, true)
 	want("while the queue moves", 5*Late-1, 0, false)

@@ -11,7 +11,7 @@ func TestConnectionsThatWakeTogetherShareOnePool(t *testing.T) {
 	for range 2 {
 		var granted Cost
 		for i := range members {
-			granted += p.Heard(&members[i]).Share
+			granted += p.Heard(&members[i]).Portion
 		}
 		if granted > fullPool {
 			t.Errorf("%d is granted of a pool of %d", granted, fullPool)
@@ -21,8 +21,8 @@ func TestConnectionsThatWakeTogetherShareOnePool(t *testing.T) {
 		}
 	}
 	p.Heard(&members[0])
-	if share := p.Heard(&members[0]).Share; share != fullPool {
-		t.Errorf("idle connections leave the only active one a share of %d", share)
+	if portion := p.Heard(&members[0]).Portion; portion != fullPool {
+		t.Errorf("idle connections leave the only active one a portion of %d", portion)
 	}
 }
 
@@ -35,13 +35,13 @@ func TestLongRoundsShrinkThePool(t *testing.T) {
 			p.Review(0, 0)
 		}
 	}
-	if got, want := p.Grant(), (Grant{Share: leastPool, Congested: true}); got != want {
+	if got, want := p.Grant(), (Grant{Portion: leastPool, Congested: true}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 
-// A hundred connections each have a call of 1 MiB in flight, which is fifty times their share.
-func TestSmallCallsGetAShareLikeLargeOnes(t *testing.T) {
+// A hundred connections each have a call of 1 MiB in flight, which is fifty times their portion.
+func TestSmallCallsGetAPortionLikeLargeOnes(t *testing.T) {
 	var p Pool
 	members, large := make([]Member, 101), CostOf(true, 1<<20)
 	for range 3 * reviewsPerHeadcount {
@@ -53,8 +53,8 @@ func TestSmallCallsGetAShareLikeLargeOnes(t *testing.T) {
 			}
 		}
 	}
-	if share := p.Heard(&members[0]).Share; share < large/3 || share > large/2+p.BareShare() {
-		t.Errorf("beside calls that cost %d, the share is %d", large, share)
+	if portion := p.Heard(&members[0]).Portion; portion < large/3 || portion > large/2+p.BarePortion() {
+		t.Errorf("beside calls that cost %d, the portion is %d", large, portion)
 	}
 	for range 2 * reviewsPerHeadcount {
 		p.Review(1, 1)
@@ -62,7 +62,7 @@ func TestSmallCallsGetAShareLikeLargeOnes(t *testing.T) {
 			p.Heard(&members[i])
 		}
 	}
-	if share := p.Grant().Share; share != leastPool/101 {
-		t.Errorf("once they have ended, the share is %d", share)
+	if portion := p.Grant().Portion; portion != leastPool/101 {
+		t.Errorf("once they have ended, the portion is %d", portion)
 	}
 }

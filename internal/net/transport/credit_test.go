@@ -70,7 +70,7 @@ func (l *slowLocator) Locate(ctx context.Context, q wire.Locate) wire.Located {
 	return l.serveFunc.Locate(ctx, q)
 }
 
-func TestTheLookupsOfAllConnectionsShareOneBound(t *testing.T) {
+func TestTheLookupsOfAllConnectionsPortionOneBound(t *testing.T) {
 	t.Parallel()
 	const connections, each = 40, 20
 	locator := &slowLocator{serveFunc: echo}
@@ -122,7 +122,7 @@ func TestEveryCallerOfPingIsToldOnce(t *testing.T) {
 	}
 }
 
-func TestAConnectionsFirstLargeCallRaisesTheOthersShare(t *testing.T) {
+func TestAConnectionsFirstLargeCallRaisesTheOthersPortion(t *testing.T) {
 	served := make(chan struct{}, 1)
 	s, addr := listen(t, nil)
 	s.Activate(Services{Self: self, Clients: serveFunc(func(who Principal, c *Call) {
@@ -141,7 +141,7 @@ func TestAConnectionsFirstLargeCallRaisesTheOthersShare(t *testing.T) {
 	<-served
 	s.grantor.mu.Lock()
 	defer s.grantor.mu.Unlock()
-	if pool := &s.grantor.pool; pool.Grant().Share <= pool.BareShare() {
-		t.Errorf("the share is still %d", pool.Grant().Share)
+	if pool := &s.grantor.pool; pool.Grant().Portion <= pool.BarePortion() {
+		t.Errorf("the portion is still %d", pool.Grant().Portion)
 	}
 }

@@ -11,15 +11,15 @@ import (
 	"github.com/drover-kv/drover/internal/net/admission"
 )
 
-func TestOnlyACallBeyondItsShareWaitsForItsRefusal(t *testing.T) {
+func TestOnlyACallBeyondItsPortionWaitsForItsRefusal(t *testing.T) {
 	for name, c := range map[string]struct {
 		bytes    int
-		share    admission.Cost
+		portion  admission.Cost
 		timeLeft time.Duration
 		waits    bool
 	}{
 		"large, among many":  {wire.MaxValueBytes, 10, time.Hour, true},
-		"large, alone":       {wire.MaxValueBytes, admission.AssumedShare, time.Hour, false},
+		"large, alone":       {wire.MaxValueBytes, admission.AssumedPortion, time.Hour, false},
 		"small, among many":  {1000, 1, time.Hour, false},
 		"large, out of time": {wire.MaxValueBytes, 10, -time.Second, false},
 	} {
@@ -29,7 +29,7 @@ func TestOnlyACallBeyondItsShareWaitsForItsRefusal(t *testing.T) {
 			account := accountFor(far)
 			conn := &servedConn{account: account, out: newOutbox(far, account)}
 			defer conn.out.close()
-			conn.share.Store(int64(c.share))
+			conn.portion.Store(int64(c.portion))
 			req := wire.Request{Op: wire.Put, Value: make([]byte, c.bytes), Deadline: clock.Now().Add(c.timeLeft)}
 			call := Call{Request: req, client: conn, frame: new(requestFrame)}
 			if waits := call.respond(&wire.Response{Code: wire.Overloaded}) == 0; waits != c.waits {
