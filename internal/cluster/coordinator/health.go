@@ -106,7 +106,45 @@ func (c *Coordinator) missingOn(n *node) (voters int, reason string) {
 type outage struct {
 	since     clock.Time
 	grace     time.Duration // How long it may last before the range counts as unavailable.
+	leader    ranges.NodeID // The range's last known one. See outages.
 	inherited bool          // It was under way when this coordinator began, so it may be much older.
+}
+
+// outages holds each outage by its range, and by that range's last known leader: every node's report asks about its own.
+type outages struct {
+	byRange  map[ranges.RangeID]outage
+	byLeader map[ranges.NodeID]map[ranges.RangeID]struct{}
+}
+
+func newOutages() outages {
+	return outages{map[ranges.RangeID]outage{}, map[ranges.NodeID]map[ranges.RangeID]struct{}{}}
+}
+
+func (all outages) set(id ranges.RangeID, o outage) {
+	all.end(id)
+	if all.byLeader[o.leader] == nil {
+		all.byLeader[o.leader] = map[ranges.RangeID]struct{}{}
+	}
+	all.byRange[id], all.byLeader[o.leader][id] = o, struct{}{}
+}
+
+func (all outages) end(id ranges.RangeID) {
+	o, known := all.byRange[id]
+	if !known {
+		return
+	}
+	delete(all.byRange, id)
+	delete(all.byLeader[o.leader], id)
+	if len(all.byLeader[o.leader]) == 0 {
+		delete(all.byLeader, o.leader)
+	}
+}
+
+// fileOutage puts a range's outage under the leader that the planner has for it.
+func (c *Coordinator) fileOutage(id ranges.RangeID, o outage) {
+	r, _ := c.planner.Report(id)
+	o.leader = r.Leader
+	c.outages.set(id, o)
 }
 
 // The grace for a range that may only be changing its leader.
@@ -118,13 +156,13 @@ const (
 // noteOutage begins an outage of a range. If one has begun already, but does not yet make the range
 // unavailable, it only gets the new grace.
 func (c *Coordinator) noteOutage(now clock.Time, id ranges.RangeID, grace time.Duration) {
-	o, known := c.outages[id]
+	o, known := c.outages.byRange[id]
 	if !known {
 		o.since, o.inherited = now, !c.warm && !mutant.On("planner-change-ends-outage")
 	}
 	if !c.out(now, id) {
 		o.grace = grace
-		c.outages[id] = o
+		c.fileOutage(id, o)
 	}
 }
 
@@ -138,14 +176,14 @@ func (c *Coordinator) noteElection(now clock.Time, route ranges.Route) {
 
 // out reports whether a range is unavailable because of an outage.
 func (c *Coordinator) out(now clock.Time, id ranges.RangeID) bool {
-	o, known := c.outages[id]
+	o, known := c.outages.byRange[id]
 	return known && now.Sub(o.since) >= o.grace
 }
 
 // leadsOutage reports whether a node is the last known leader of a range that is out.
 func (c *Coordinator) leadsOutage(now clock.Time, node ranges.NodeID) bool {
-	for id := range c.outages {
-		if r, _ := c.planner.Report(id); r.Leader == node && c.out(now, id) {
+	for id := range c.outages.byLeader[node] {
+		if c.out(now, id) {
 			return true
 		}
 	}

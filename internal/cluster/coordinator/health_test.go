@@ -278,3 +278,25 @@ func TestANodeThatItsPeersHearIsNotGivenUp(t *testing.T) {
 		t.Errorf("once one does not: %+v", s)
 	}
 }
+
+func TestAnOutageIsFiledUnderItsRangesLatestLeader(t *testing.T) {
+	r := newRig(t)
+	for term, leader := range []ranges.NodeID{2, 3} {
+		r.reports[2].Loads = nil
+		r.lead(leader, ranges.Term(10+term), health.Unreachable, health.OK)
+		if leader == 3 {
+			r.reports[3].Loads = nil // Its route alone must move the outage.
+		}
+		r.pass(time.Second)
+		for id := ranges.NodeID(1); id <= 3; id++ {
+			if leads := r.leadsOutage(r.Env.Now(), id); leads != (id == leader) {
+				t.Errorf("%v leads the range, and %v leads an outage: %v", leader, id, leads)
+			}
+		}
+	}
+	r.lead(3, 11, health.OK, health.OK)
+	r.pass(time.Second)
+	if len(r.outages.byRange)+len(r.outages.byLeader) != 0 {
+		t.Errorf("the outage has ended, and %+v is left", r.outages)
+	}
+}
