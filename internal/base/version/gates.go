@@ -14,6 +14,9 @@ const (
 
 	// ClosedRanges is wire.SetGate, wire.ForRestore, and the record of a statemachine.Access.
 	ClosedRanges = V0_3
+
+	// ControlStreams is HTTP/2 on the control lane, between any two nodes whose programs are of this version.
+	ControlStreams = V0_3
 )
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.

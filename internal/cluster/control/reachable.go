@@ -8,6 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/net/effort"
 )
 
 // Unreachable reports whether other members fail to reach this node's --listen address. It takes two that say so,
@@ -26,7 +27,7 @@ func (a *Agent) Unreachable(ctx context.Context) bool {
 	var calls sync.WaitGroup
 	for i, id := range asked {
 		calls.Go(func() {
-			reached, err := a.reachedFrom(ctx, id)
+			reached, err := a.reachedFrom(rpc.As(ctx, effort.Guess), id)
 			failed[i] = err == nil && !reached
 		})
 	}
@@ -47,6 +48,9 @@ func (a *Agent) reachedFrom(ctx context.Context, id ranges.NodeID) (reached bool
 // dialAt returns who answers at addr, or the zero Hello. It first opens a new connection, as a
 // client would have to, since most firewalls spare those that are open.
 func (a *Agent) dialAt(ctx context.Context, addr string) (coordinator.Hello, error) {
+	if err := a.cfg.Budget.Spend(ctx, effort.Spare, effort.Dial); err != nil {
+		return coordinator.Hello{}, err // The caller turns to a node with less to do.
+	}
 	dialing, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	conn, err := a.cfg.Dial(dialing, addr)

@@ -4,8 +4,22 @@ import (
 	"context"
 	"net"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/quota"
 )
+
+// multiplexed reports whether a connection of the control lane speaks HTTP/2, given who dialed it and the other end's program.
+// Both ends of such a one always read. So they can leave it to TCP to tell a broken network from a node that is slow.
+func multiplexed(from ranges.NodeID, other wire.Versions) bool {
+	return from != 0 && other.Binary >= version.ControlStreams
+}
+
+type multiplexedConn struct{ net.Conn }
+
+// Multiplexed tells package rpc to speak HTTP/2.
+func (multiplexedConn) Multiplexed() bool { return true }
 
 // A controlListener presents the control lane as a net.Listener.
 type controlListener struct {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -94,7 +95,7 @@ type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
 func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if d == nil {
-		d = dialTCP
+		d = d.Within(nil, new(atomic.Int64))
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -107,10 +108,14 @@ func DialControl(ctx context.Context, addr string, tlsConfig *tls.Config) (net.C
 }
 
 // DialControl is the function of that name, through d. A node gives its ID in from, if it has one,
-// so that its connection does not count against the other end's limit for clients.
+// so that its connection does not count against the other end's limit for clients. The result may then be Multiplexed: see multiplexed.
 func (d Dialer) DialControl(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config) (net.Conn, error) {
-	conn, _, err := d.dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl, From: from}, "")
-	return conn, err
+	conn, welcome, err := d.dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl, From: from}, "")
+	if err != nil || !multiplexed(from, welcome.Versions) {
+		return conn, err
+	}
+	limitUnacknowledged(socket(conn), shortAckTimeout)
+	return multiplexedConn{conn}, nil
 }
 
 // dial also returns the welcome that brought a refusal. whole is the history that hello offers, if any.

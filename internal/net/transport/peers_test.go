@@ -324,7 +324,7 @@ func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
 	two := startNode(t, 2, server, nil)
 	for n := range 3 {
 		two.send(numbered(99, nil)) // It has no address yet, or a dead one.
-		time.Sleep(2 * minRedial)
+		time.Sleep(20 * time.Millisecond)
 		server, _ := listen(t, nil)
 		one := startNode(t, 1, server, nil)
 		two.find(one)

@@ -82,6 +82,15 @@ func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
 	}
 }
 
+// NewStreamServer is NewServer for HTTP/2 between nodes, on connections that are already secured.
+func NewStreamServer(handler http.Handler, log *slog.Logger) *http.Server {
+	s := NewServer(handler, log)
+	s.Protocols = new(http.Protocols)
+	s.Protocols.SetUnencryptedHTTP2(true)
+	s.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: 1000}
+	return s
+}
+
 // A serverLog takes the complaints of an http.Server. Most are about callers, and of no
 // interest. But the server also recovers from a handler's panic, and says so nowhere else.
 type serverLog struct{ log *slog.Logger }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -86,18 +85,11 @@ func (inc *incarnation) sendNotes(ctx context.Context, to ranges.NodeID, seen id
 	if err != nil {
 		return err
 	}
-	resp, err := inc.sightingClient().Do(req)
+	resp, err := inc.control.Transport().RoundTrip(req)
 	if err != nil {
 		return err
 	}
 	return resp.Body.Close()
-}
-
-func (inc *incarnation) sightingClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, addr string) (net.Conn, error) { return inc.dial(ctx, addr) },
-	}}
 }
 
 // serveNotes ignores those that come before the store runs. It then asks for them: see verifyDisk.

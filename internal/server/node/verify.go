@@ -6,21 +6,27 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/net/effort"
 )
 
 const (
 	// verifyTimeout is the longest that a starting store waits for its peers. One
 	// that turns up later still checks the store before it listens to it.
 	verifyTimeout = 2 * time.Second
-	verifyRetry   = 50 * time.Millisecond
+
+	// verifyOthers is how many members a starting store asks that have never been its peers.
+	verifyOthers = 16
 )
 
 // errTwin is the case of a copied disk whose original is still running.
@@ -37,12 +43,31 @@ func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History
 	if id.Addr != "" {
 		retryable[id.Addr] = false
 	}
-	for _, m := range inc.control.MemberList().Members {
-		if m.ID != id.Node {
-			retryable[m.Addr] = retryable[m.Addr] || !(m.Dead || m.Retired || m.Removed)
-		}
+	for _, m := range likelyWitnesses(inc.control.MemberList().Members, id.Node, inc.witness.Seen) {
+		retryable[m.Addr] = retryable[m.Addr] || mayBeUp(m)
 	}
 	return checkSightings(id, history, inc.cfg.Join, inc.collectSightings(ctx, id, retryable))
+}
+
+func mayBeUp(m membership.Member) bool { return !m.Dead && !m.Retired && !m.Removed }
+
+// likelyWitnesses returns every member with which the store has had a link, and some of the rest: an old copy does not
+// know of the peers that came later. Those that are left out check the store at the door, and its doubt waits for them.
+func likelyWitnesses(members []membership.Member, self ranges.NodeID, seen func(ranges.NodeID) identity.Sighting) (asked []membership.Member) {
+	var up, down []membership.Member
+	for _, i := range rand.Perm(len(members)) {
+		switch m := members[i]; {
+		case m.ID == self:
+		case seen(m.ID).Boot != 0:
+			asked = append(asked, m)
+		case mayBeUp(m):
+			up = append(up, m)
+		default:
+			down = append(down, m)
+		}
+	}
+	others := append(up, down...)
+	return append(asked, others[:min(len(others), verifyOthers)]...)
 }
 
 // checkSightings compares the report from each address with the store's own identity and history.
@@ -90,7 +115,7 @@ func checkSightings(id identity.Identity, history identity.History, join []strin
 func (inc *incarnation) collectSightings(ctx context.Context, id identity.Identity, retryable map[string]bool) map[string]sightingReport {
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
-	client := inc.sightingClient()
+	client := &http.Client{Transport: inc.control.Transport()}
 	var (
 		mu     sync.Mutex
 		asking sync.WaitGroup
@@ -100,7 +125,7 @@ func (inc *incarnation) collectSightings(ctx context.Context, id identity.Identi
 		asking.Go(func() {
 			url := fmt.Sprintf("http://%s%s?node=%d", addr, sightingPath, id.Node)
 			t, err := fetchSighting(ctx, client, url)
-			for err != nil && again && clock.Sleep(ctx, verifyRetry) {
+			for failures := 1; err != nil && again && clock.Sleep(ctx, effort.Pause(failures)); failures++ {
 				t, err = fetchSighting(ctx, client, url)
 			}
 			if err == nil && t.Process != inc.witness.process {
