@@ -47,6 +47,7 @@ Written by `go run ./tools/journal`.
 - [Moving data: tables, batches, or files](decisions/moving-data.md)
 - [Bounds for the whole node](decisions/node-bounds.md)
 - [Old disks](decisions/old-disks.md)
+- [A node has one budget for trouble, and its calls share lasting connections](decisions/one-budget-for-trouble.md)
 - [The Redis port gives all libraries one final error](decisions/one-final-error.md)
 - [Run beside one release, and refuse every other build](decisions/one-release-back.md)
 - [Overload](decisions/overload.md)
