@@ -49,6 +49,8 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | `server` | admin, dashboard, node, resp | |
 | `testing` | bench, chaos, demo, sim, workload | history → lincheck; local → localcluster; tether → faultinject |
 
+Salvage and archives have since left `disk/engine` for `disk/salvage`, where `engine.Salvage` is `Run`. The scrub is in `disk/engine/scrub`.
+
 `drover bench` and `drover chaos` are now `drover-lab bench` and `drover-lab chaos`.
 
 ### Terms
@@ -63,6 +65,9 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | seek (the message); wish | `KindNotLeading`; preferred leader |
 | | `replica.Node` | `replica.Env` |
 | | recall (how long sessions are kept); tick (an entry) | retention; clock entry |
+| | in doubt (of a write, a chain or a key queue); the read that ends a doubt | undecided; the deciding read. Doubt is now only of a disk. Tests and scripts were renamed to match: `TestAWriteInDoubt…` is `TestAnUndecidedWrite…`, `pipeline_in_doubt` is `pipeline_undecided`, and `moved_ends_doubt` is `moved_decides_a_write` |
+| | witness (of a slow or dead node) | observer. A witness is now only of an old disk |
+| | `frozen_node_outlives_its_witnesses`; `frozen_node_leads_without_witnesses`; `lagging_leader_awaits_a_witness` | `frozen_node_sleeps_through_restarts`; `frozen_node_leads_after_restarts`; `lagging_leader_takes_a_retry` |
 | The store | turn (of the loop) | round. A turn is now only the store's part of one |
 | | mail; letter; strays | inbox; envelope; unrouted messages |
 | | orphans | early messages |
@@ -82,6 +87,7 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | found (a cluster) | bootstrap |
 | | `Control` | `control.Agent` and `control.Operator` |
 | | roll; survey (in a recovery) | `nodeInfo`; diagnosis |
+| | in doubt (of a restore) | uncertain |
 | The planner | order; obey | operation; execute |
 | | flight | pending operation |
 | | shard | `rangeInfo` |
@@ -93,6 +99,7 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | flee | evict a leader |
 | | campaign | balancing run |
 | | swamped | overloaded |
+| | window (of pending moves or transfers) | docket |
 | Nodes and clients | door | frontend |
 | | life (of a node) | incarnation |
 | | worker (the part of a node with a store) | `storeHost` |
@@ -101,10 +108,11 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | patience | timeout; in the router, `refusalTimeout` |
 | | setback | `lastErr` |
 | | courier | `ReplyBatcher` |
+| | share (of credit); generation (of calls); census (of connections) | portion; cohort; headcount |
 | Testing | tether; post | fault injection; fault proxy |
 | | order (of an operator); cure (of a fault); founder | admin op; heal; initial voter |
 | | sweep; world; doubt (in lincheck) | breadth-first search; key state; indeterminate write |
 
 Some words name mechanisms that have been removed. The pacer, spacer and metronome were forms of write coalescing, which
 `transport.Rotation` and the loop's rounds now do. The window (a concurrency limit), the brake (a retry budget), and the lobby and
-its usher (an admission queue) gave way to the credits of [admission](decisions/admission.md).
+its usher (an admission queue) gave way to the credits of [admission](decisions/admission.md). The witnesses of clocks went with the ages of writes, which [stamps](decisions/stamps.md) replaced.
