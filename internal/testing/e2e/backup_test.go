@@ -184,6 +184,7 @@ func (c cluster) count() map[string]*counter {
 }
 
 //gate:race
+//gate:disk
 func TestBackupUnderLoadAndFaults(t *testing.T) {
 	needsCores(t, 4)
 	server := s3test.Start(t)

@@ -550,6 +550,7 @@ func TestAPowerCutWithOneNodeDownWaitsForThatNode(t *testing.T) {
 	}
 }
 
+//gate:disk
 func TestForgetfulControlEachDirectoryMovedUnderLoad(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{})

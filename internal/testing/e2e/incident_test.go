@@ -72,6 +72,7 @@ func TestTheLastNodeSaysWhatItKnows(t *testing.T) {
 // The node is paused throughout its removal, so it returns with all its replicas and an old member list.
 //
 //gate:race
+//gate:disk
 func TestAForgottenNodeStaysOut(t *testing.T) {
 	needsCores(t, 2)
 	t.Run("it wakes as a leader", func(t *testing.T) { wantAForgottenNodeToStayOut(t, (*localcluster.Node).Resume) })

@@ -16,6 +16,8 @@ import (
 )
 
 // A read in the log takes 20 bytes, and leaves its session 256 to keep. This client uses each session for one chain only.
+//
+//gate:disk
 func TestAbandonedSessionsStayWithinMemory(t *testing.T) {
 	needsCores(t, 4)
 	const memoryMiB = 128

@@ -116,6 +116,7 @@ func (c cluster) systemNodes(n int) (nodes []*localcluster.Node, ids []ranges.No
 }
 
 //gate:race
+//gate:disk
 func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
 	needsCores(t, 2)
 	s := stock(t, 5, smallValues)

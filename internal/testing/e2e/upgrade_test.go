@@ -75,6 +75,7 @@ func (u upgrade) exitsWith(n *localcluster.Node, advice string) {
 }
 
 //gate:race
+//gate:disk
 func TestAnUpgradeUnderLoadCanGoBackUntilItIsFinished(t *testing.T) {
 	needsCores(t, 4)
 	u := startUpgrade(t, 3)
