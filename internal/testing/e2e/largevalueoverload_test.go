@@ -96,6 +96,9 @@ func overloadWithLargeValues(t *testing.T) (peak, rate float64) {
 		return float64(served.Load()) / length.Seconds(), undecided.Load()
 	}
 	peak, _ = load(1, 4, 3*time.Second)
+	if peak == 0 {
+		t.Fatal("nothing was served before the overload, so there is no rate to compare with")
+	}
 	rate, unknown := load(*largeOverloadClients, *largeOverloadCalls / *largeOverloadClients, 12*time.Second)
 	t.Logf("%.0f puts a second with 4 open, and %.0f with %d; %d ended as unknown", peak, rate, *largeOverloadCalls, unknown)
 	if unknown > 0 {
