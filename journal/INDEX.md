@@ -26,6 +26,7 @@ Written by `go run ./tools/journal`.
 - [The rough first half minute of load](decisions/first-touches.md)
 - [The formats of 0.3.0, agreed once](decisions/formats-of-0.3.md)
 - [A full disk](decisions/full-disk.md)
+- [A gate of 15 minutes](decisions/gate.md)
 - [Where the tail of a write comes from, and a gap between syncs](decisions/group-commit.md)
 - [Health is what peers see](decisions/health.md)
 - [How much garbage a node keeps](decisions/heap.md)
