@@ -73,6 +73,7 @@ Written by `go run ./tools/journal`.
 - [Repair that finishes, and moves that give way](decisions/repair.md)
 - [Restarts that are not felt](decisions/restarts.md)
 - [A node that works in rounds](decisions/rounds.md)
+- [Salvage and the scrub, apart from the engine](decisions/salvage-apart.md)
 - [Security](decisions/security.md)
 - [Sending: at once, or spaced by the round trip](decisions/sending.md)
 - [A cluster serves only when it is whole](decisions/serving-only-when-whole.md)
@@ -96,6 +97,7 @@ Written by `go run ./tools/journal`.
 - [The other runs, once nodes work in rounds](measurements/after-rounds.md)
 - [The baseline](measurements/baseline.md)
 - [18 TB on 80 nodes, and 1,000 nodes](measurements/beyond.md)
+- [The size of the code, before and after clearing the ground](measurements/clearing-the-ground.md)
 - [What moves add to write latency](measurements/cost-of-moves.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [Winning back the CPU](measurements/cpu-budget.md)
