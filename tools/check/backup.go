@@ -42,6 +42,7 @@ func (r *run) restore(b backup, nodes int, before func(spare *run) (after func()
 	defer func() {
 		for _, n := range spare.nodes {
 			n.kill()
+			n.reboot()
 			os.RemoveAll(n.dir)
 		}
 		os.RemoveAll(b.dir)
@@ -50,7 +51,6 @@ func (r *run) restore(b backup, nodes int, before func(spare *run) (after func()
 		r.report, r.failures = append(r.report, spare.report...), r.failures+spare.failures
 	}()
 	spare.addNodes(nodes)
-	began := r.now()
 	after := before(spare)
 	took := r.during(func() { spare.do("restore", "--from", b.url()) })
 	db := spare.dial()
@@ -67,9 +67,11 @@ func (r *run) restore(b backup, nodes int, before func(spare *run) (after func()
 	for key, ops := range keys {
 		read := history.Op{Key: key, Kind: history.Get, Conn: byGo, Value: data[key], Call: b.From, Return: b.To, Outcome: history.Done}
 		if ops[0].Command != nil {
+			asked := r.now()
 			res, err := db.Do(ctx, client.TTL([]byte(key)))
 			r.must("read a restored time to live", err)
-			read.Command, read.Reply, read.TTL = []string{history.Restored}, pttl(res), r.now()-began
+			read.Command, read.Reply, read.TTL = []string{history.Restored}, pttl(res), r.now()-b.To
+			read.Grace = r.now() - asked
 			if !res.OK {
 				read.Value = ""
 			} else if res.Number > 0 {
@@ -162,28 +164,38 @@ func (r *run) expectDamageRefused(b backup) {
 	defer flip()
 	_, err := r.drover("restore", "--from", b.url())
 	r.expect(err != nil, "a damaged backup was restored")
-	r.expect(!r.holdsKeys(), "a damaged backup was restored in part")
-}
-
-func (r *run) holdsKeys() bool {
 	out, err := r.drover("scan", "", "", "--limit", "1")
-	return err == nil && out != ""
+	r.expect(err == nil && out == "", "after a damaged backup was refused, the cluster is not empty and serving: %.40q %v", out, err)
 }
 
-// interruptRestore pauses one node, and kills the command and the other nodes, as soon as some keys have been loaded.
+// interruptRestore pauses one node, and kills the command and the other nodes, as soon as a megabyte has been loaded.
 func (r *run) interruptRestore(b backup) (wake func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	restoring := newGroup()
+	restoring, before := newGroup(), r.nodes[0].metric(appliedBytes)
 	restoring.wg.Go(func() {
 		defer cancel()
 		_, err := r.executeUntil(ctx, r.binary, "restore", "--from", b.url())
 		r.note("the restore that was to be interrupted: %v", err)
 	})
-	for ctx.Err() == nil && !r.holdsKeys() {
+	for ctx.Err() == nil && r.nodes[0].metric(appliedBytes) < before+1<<20 {
 	}
 	wake = r.inflict(pause, r.nodes[2])
 	cancel()
 	r.restart(r.nodes[:2])
 	restoring.stop()
+	r.expectBarred()
 	return wake
+}
+
+// appliedBytes shows the progress of a restore, whose keys no client may see.
+const appliedBytes = "drover_storage_applied_bytes_total"
+
+// expectBarred checks that an unfinished restore is shown, and keeps out the clients of both frontends.
+func (r *run) expectBarred() {
+	r.within(10*time.Second, "status shows the unfinished restore", func() bool { return r.status().Restoring != "" })
+	db := r.dial()
+	defer db.Close()
+	served := r.everyBucket(db, "ballast/1", history.Op{Kind: history.Get}) + r.everyBucket(db, "ballast/1", history.Op{Kind: history.Put, Value: "early"})
+	r.expect(served == 0, "WRONG ANSWER: %d calls were served during a restore", served)
+	r.expectRedisRefusals("during a restore", r.nodes[0], []int{0, buckets / 2, buckets - 1}, "ballast/2")
 }

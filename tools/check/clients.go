@@ -117,6 +117,11 @@ func (c *redisConn) logIn(as *credentials, host string) error {
 	return errors.Join(deadline, sent, err, c.SetDeadline(time.Time{}))
 }
 
+// refuses reports whether an error says that nothing was applied, in the one spelling that no library resends.
+func (c *redisConn) refuses(text string) bool {
+	return strings.HasPrefix(text, "TRYAGAIN: ") || c.old && strings.HasPrefix(text, "TRYAGAIN")
+}
+
 // pipeline sends ops in one go and fills in their answers. It reports whether the connection is still good.
 func (r *run) pipeline(c *redisConn, ops []history.Op) bool {
 	var out []byte
@@ -187,7 +192,7 @@ func (c *redisConn) readReply(op *history.Op) error {
 			return err
 		}
 		op.Value = decode(op.Key, value[:size])
-	case strings.HasPrefix(line, "-TRYAGAIN"):
+	case strings.HasPrefix(line, "-") && c.refuses(line[1:]):
 		op.Outcome, op.Err = history.Refused, line
 	case strings.HasPrefix(line, "-UNKNOWN"):
 		op.Outcome, op.Err = history.Unknown, line

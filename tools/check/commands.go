@@ -59,7 +59,6 @@ func (r *run) newCaller(db *client.Client, native bool) *caller {
 
 // send records ops, and returns them with their answers. It returns nothing if it could not connect.
 func (c *caller) send(ops ...history.Op) []history.Op {
-	toOld := false
 	if c.db != nil {
 		for i := range ops {
 			c.r.callCommand(c.db, &ops[i])
@@ -72,15 +71,13 @@ func (c *caller) send(ops ...history.Op) []history.Op {
 				return nil
 			}
 		}
-		toOld = c.conn.old
 		if !c.r.pipeline(c.conn, ops) || rand.N(40) == 0 {
 			c.conn.Close()
 			c.conn = nil
 		}
 	}
 	for i := range ops {
-		ops[i].Grace = time.Duration(c.r.grace.Load())
-		c.r.checkGate(&ops[i], toOld)
+		ops[i].Grace, ops[i].Loose = time.Duration(c.r.grace.Load()), c.r.looseExpiry
 	}
 	c.r.record(ops...)
 	return ops
@@ -104,7 +101,7 @@ func (r *run) spell(op history.Op, call time.Duration) []string {
 	case "RANGE":
 		return []string{"RANGE", op.Key, op.Key + "\x00"}
 	case "SCAN":
-		return []string{"SCAN", "0", "MATCH", op.Key + "*"}
+		return []string{"scan", "0", "MATCH", op.Key + "*"} // In capitals it would get the errors of phpredis.
 	}
 	words := slices.Insert(slices.Clone(op.Command), 1, op.Key)
 	for i, word := range words {
@@ -303,7 +300,7 @@ func (c *redisConn) readCommandReply(op *history.Op) error {
 	switch name := op.Command[0]; {
 	case err != nil:
 		return err
-	case word == "TRYAGAIN":
+	case c.refuses(refusal):
 		op.Outcome = history.Refused
 	case word == "UNKNOWN" && op.Kind != history.Get:
 		op.Outcome = history.Unknown
@@ -376,7 +373,7 @@ func (r *run) scanAll(ctx context.Context, pattern string) []string {
 		items, refusal, err := conn.readAny()
 		conn.Close()
 		switch {
-		case err != nil, strings.HasPrefix(refusal, "TRYAGAIN"):
+		case err != nil, conn.refuses(refusal):
 			time.Sleep(100 * time.Millisecond)
 		case refusal != "":
 			r.expect(strings.HasPrefix(refusal, "ERR invalid cursor"), "SCAN got %s", refusal)

@@ -9,9 +9,14 @@ import (
 	"time"
 )
 
-// faultGrace is how much later a key may expire for the faults that strike while it lives. The
-// documents allow the time without a leader, and a second for each change of leader.
-const faultGrace = 10 * time.Second
+const (
+	// faultGrace is how much later a key may expire for the changes of leader while it lives. The
+	// documents allow each the time that the range's last write took to reach another replica.
+	faultGrace = time.Second
+
+	// upgradeGrace also allows for the time without a leader, as an unfinished upgrade does.
+	upgradeGrace = 10 * time.Second
+)
 
 // split cuts some buckets in two, amid the keys with the given name. It does not wait, since a split waits for its range's move.
 func (r *run) split(name string) {
@@ -56,6 +61,37 @@ func expiryUnderFaults(r *run) {
 	time.Sleep(8 * time.Second)
 	r.load.stop()
 	r.note("a watched key outlived its deadline by at most %v", short(r.latest))
+}
+
+// expiryInOutages stops all nodes for longer than many keys live: their processes, and then their machines.
+func expiryInOutages(r *run) {
+	r.offsetClocks = true
+	r.found(3)
+	r.grace.Store(int64(faultGrace))
+	r.startCommands()
+	r.startLoad()
+	for _, rebooted := range []bool{false, true, true} {
+		time.Sleep(6 * time.Second)
+		r.outage(func() { r.stopAll(7*time.Second, rebooted) })
+	}
+	time.Sleep(8 * time.Second)
+	r.load.stop()
+	r.note("a watched key outlived its deadline by at most %v", short(r.latest))
+}
+
+// stopAll kills all nodes, and starts them again after a while.
+func (r *run) stopAll(d time.Duration, rebooted bool) {
+	r.inflict(crash, r.nodes...)
+	time.Sleep(d)
+	for _, n := range r.nodes {
+		if rebooted {
+			n.reboot()
+		}
+		n.start()
+	}
+	for _, n := range r.nodes {
+		n.awaitReady()
+	}
 }
 
 func (r *run) restartAll() { r.restart(r.nodes) }

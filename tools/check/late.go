@@ -132,6 +132,7 @@ func foreignNode(r *run) {
 	r.everyBucket(db, "saved", history.Op{Kind: history.Put, Value: "yes"})
 	r.inflict(crash, r.nodes...)
 	n.replaceDisk("")
+	n.alone = true
 	n.start()
 	_, err := n.ask(20*time.Second, "init")
 	r.must("init", err)

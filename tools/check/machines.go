@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -13,28 +14,56 @@ import (
 	"github.com/drover-kv/drover/tools/check/history"
 )
 
-// clock returns what starts n with a clock of its own, in a time namespace. That runs at the machine's rate,
-// but is up to a year ahead, so it is as likely to go back at a restart as forward.
-func (n *node) clock() []string {
-	if !n.r.rebooting {
-		return nil
-	}
-	ahead := fmt.Sprint(rand.N(int64(1) << rand.N(26)))
-	n.r.log("the clock of host %d is %s s ahead", n.host, ahead)
-	return []string{"unshare", "--time", "--boottime", ahead, "--monotonic", ahead}
+// A boot is what a machine forgets when it reboots.
+type boot struct {
+	memory string // A directory that holds the node's token, and the kernel's boot ID.
+	ahead  int64  // How many seconds its boot clock is ahead of this machine's.
 }
 
-// clocksThatDisagree restarts a node within its lease, and cuts it off once it leads again, while keys expire and replicas move.
+// machine returns the command that starts n on a machine of its own, and its environment. Without root the machines
+// differ only in their tokens. With it each has a boot ID, and with offsetClocks a boot clock that is up to a year ahead.
+func (n *node) machine() (command, env []string) {
+	if n.r.usualTokens {
+		return nil, nil
+	}
+	if n.boot == nil {
+		memory, err := os.MkdirTemp("/dev/shm", "drover-check-boot-")
+		n.r.must("boot a machine", err)
+		n.boot = &boot{memory: memory, ahead: rand.N(int64(1) << rand.N(26))}
+		id := fmt.Sprintf("%08x-%04x-4000-8000-%012x\n", rand.Uint32(), rand.N(1<<16), rand.N(int64(1)<<48))
+		n.r.must("boot a machine", os.WriteFile(filepath.Join(memory, "boot_id"), []byte(id), 0o444))
+	}
+	if n.r.isolated {
+		command = []string{"unshare", "--mount", "sh", "-c", `mount --bind "$0"/boot_id /proc/sys/kernel/random/boot_id && exec "$@"`, n.boot.memory}
+	}
+	if n.r.offsetClocks {
+		ahead := fmt.Sprint(n.boot.ahead)
+		n.r.log("the clock of host %d is %s s ahead", n.host, ahead)
+		command = append(command, "unshare", "--time", "--boottime", ahead, "--monotonic", ahead)
+	}
+	return command, []string{"DROVER_TOKEN_DIR=" + n.boot.memory}
+}
+
+// reboot makes the machine of a stopped node forget all but its disk.
+func (n *node) reboot() {
+	if n.boot != nil {
+		os.RemoveAll(n.boot.memory)
+	}
+	n.boot = nil
+}
+
+// clocksThatDisagree reboots a machine within its lease, and cuts it off once it leads again, while keys expire and replicas move.
 func clocksThatDisagree(r *run) {
-	r.proxied, r.rebooting = true, true
+	r.proxied, r.offsetClocks = true, true
 	r.found(3)
 	r.addNodes(1)
-	r.grace.Store(int64(2 * time.Minute))
+	r.grace.Store(int64(faultGrace))
 	r.startCommands()
 	r.startLoad()
 	for round := range 8 {
 		victim := r.busiest()
 		victim.end([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[round%2])
+		victim.reboot()
 		victim.start()
 		victim.awaitReady()
 		for began := time.Now(); r.status().of(victim).Leaders < 5 && time.Since(began) < 8*time.Second; {
@@ -52,7 +81,7 @@ func clocksThatDisagree(r *run) {
 		heal()
 		r.settle()
 	}
-	r.outage(r.restartAll)
+	r.outage(func() { r.stopAll(0, true) })
 	time.Sleep(6 * time.Second)
 	r.expectUnharmed("restarts", r.nodes...)
 }
@@ -79,13 +108,14 @@ func manyRanges(r *run) {
 	r.expectEvenOnceWell(180 * time.Second)
 }
 
-// powerCutsAtBirth founds one cluster after another, and cuts the power in its first moments, while its ranges gain their second and third replicas.
+// powerCutsAtBirth founds one cluster after another, and cuts the power in its first moments.
 func powerCutsAtBirth(r *run) {
 	r.diskSize = 1 << 30
 	r.addNodes(3)
 	for round := range 12 {
 		for _, n := range r.nodes {
 			n.kill()
+			n.reboot()
 			n.dropDisk()
 			r.must("make a disk", n.makeDisk())
 			n.start()

@@ -33,7 +33,12 @@ func (r *run) strikeBoth(a, b *node, faults []fault) (name string, heal func()) 
 	healA := r.inflict(fa, a)
 	r.dally(0, 60*time.Millisecond)
 	healB := r.inflict(fb, b)
-	return fmt.Sprintf("%s %v and %s %v", fa.name, a, fb.name, b), func() { healA(); healB() }
+	return fmt.Sprintf("%s %v and %s %v", fa.name, a, fb.name, b), func() {
+		var wg sync.WaitGroup // A node that has rebooted is not ready until the other is back.
+		wg.Go(func() { attempt(healA) })
+		defer wg.Wait()
+		healB()
+	}
 }
 
 // bothEndsOfAMoveFail moves replicas to and fro between C and D, and strikes both. A and B are a majority of every voter set.
@@ -415,6 +420,7 @@ func checksCanFail(r *run) {
 	r.inflict(crash, r.nodes...)
 	for i, n := range r.nodes {
 		n.replaceDisk(copies[i])
+		n.reboot()
 		n.start()
 	}
 	time.Sleep(8 * time.Second)

@@ -111,7 +111,7 @@ func interleavedPipelines(r *run) {
 		r.must("set a deadline", conn.SetReadDeadline(time.Now().Add(callTimeout)))
 		reply, refusal, err := conn.readAny()
 		r.must("read a reply", err)
-		if strings.HasPrefix(refusal, "TRYAGAIN") {
+		if conn.refuses(refusal) {
 			refused++
 		} else if refusal != "" {
 			r.fail("command %d of the pipeline ended in doubt: %s", i, refusal)

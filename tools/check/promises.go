@@ -82,6 +82,18 @@ var aims = map[string]string{
 	"clients-give-up":                                           "D6 D9",
 	"clients-late-request clients-long-pause":                   "D1",
 	"clients-roles":                                             "D41 D42 D43 D44 D45",
+	"restart-one-down reboot-one-down reboot-alone":             "D48",
+	"reboot-one-down":                                           "B1 B15 D49",
+	"reboot-old-image reboot-all-old-image":                     "B14 B15 D24 D48",
+	"init-whole clients-foreign-node":                           "D50",
+	"restore-race":                                              "D38",
+	"expiry-outage disk-power":                                  "D29 D30",
+	"expiry-outage backup":                                      "D51",
+	"reads-unvouched":                                           "D52",
+	"redis-paused-node":                                         "D53",
+	"redis-multi":                                               "D8",
+	"zones-crowded":                                             "D23 D33 D54",
+	"volumes-missing":                                           "D55",
 	"quiet":                                                     "B12 D23 D31",
 }
 
@@ -90,23 +102,24 @@ var untried = map[string]string{
 	"B10": "thousands of large snapshots",
 	"D3":  "MultiGet",
 	"D4":  "MSET and DEL of several keys",
-	"D8":  "MULTI",
 	"D22": "the refusal of a drain",
 	"D31": "one entry in ten minutes",
 	"D36": "replicas that really differ",
 	"D37": "S3",
-	"D38": "the status of an unfinished restore",
+	"D40": "builds that are too old to run beside this one",
 	"D42": "a client that poses as a node",
 	"D43": "browsers at the HTTP port",
 	"D44": "renewed certificates",
 	"D45": "symbolic links, and S3",
 	"D46": "128 MiB, and floods past somaxconn",
+	"D51": "wrong wall clocks",
+	"D52": "a clock that really freezes or is slewed",
 }
 
 // signs says which promises a failure breaks, by the first pattern that matches it. "aims" stands for its scenario's, which
 // is also what a failure breaks that matches none. "timely" stands for those of them that promise an answer in time.
 var signs = []struct{ pattern, breaks string }{
-	{`missed its aim|^doctored record|^the checks never said|^isolate:|^make a disk:|^the record: .*undecided`, ""},
+	{`missed its aim|^doctored record|^the checks never said|^isolate:|^make a disk:|^boot a machine:|^the record: .*undecided`, ""},
 	{`^the record: .*(not documented)`, "D2"},
 	{`^the record: .*(not applied is visible|although refused)`, "D1 D2 aims"},
 	{`out of its connection's order`, "D5"},
@@ -152,8 +165,8 @@ func brokenBy(scenario, failure string) []string {
 	return strings.Fields(strings.NewReplacer("aims", strings.Join(aimsOf(scenario), " "), "timely", strings.Join(timely, " ")).Replace(breaks))
 }
 
-// A verdict lists the scenarios that broke one promise, and those that checked it and passed.
-type verdict struct{ broke, held []string }
+// A verdict lists the scenarios that broke one promise, the open bugs that did, and the scenarios that checked it and passed.
+type verdict struct{ broke, bugs, held []string }
 
 // printVerdicts judges each promise by what the named scenarios have left under dir. A scenario that failed, or did not end, vouches for none.
 func printVerdicts(w io.Writer, dir string, names []string) {
@@ -187,6 +200,12 @@ func printVerdicts(w io.Writer, dir string, names []string) {
 				judged = true
 			}
 		}
+		for _, line := range regexp.MustCompile(`(?m)^\S+ +\S+s EXPECTED FAILURE \((\S+)\): (.*)`).FindAllStringSubmatch(string(timeline), -1) {
+			for _, id := range brokenBy(name, line[2]) {
+				add(&verdicts[id].bugs, line[1])
+				judged = true
+			}
+		}
 		if !judged {
 			idle = append(idle, name)
 		}
@@ -200,7 +219,8 @@ func printVerdicts(w io.Writer, dir string, names []string) {
 		count[word]++
 		fmt.Fprintln(w, strings.TrimSpace(fmt.Sprintf("%-4s %-12s %s", id, word, by)))
 	}
-	fmt.Fprintf(w, "Of the promises, %d held, %d are broken and %d were not checked.\n", count["held"], count["BROKEN"], count["not checked"])
+	fmt.Fprintf(w, "Of the promises, %d held, %d are broken, %d more are broken by open bugs, and %d were not checked.\n",
+		count["held"], count["BROKEN"], count["open bug"], count["not checked"])
 	if idle != nil {
 		fmt.Fprintf(w, "These scenarios did not run, did not end, or missed their aim: %s\n", strings.Join(idle, ", "))
 	}
@@ -210,6 +230,8 @@ func (v *verdict) describe() (word, by string) {
 	switch {
 	case v.broke != nil:
 		return "BROKEN", strings.Join(v.broke, ", ")
+	case v.bugs != nil:
+		return "open bug", strings.Join(v.bugs, ", ")
 	case len(v.held) > 4:
 		return "held", fmt.Sprint(len(v.held), " scenarios")
 	case v.held != nil:

@@ -198,7 +198,7 @@ func (d *disaster) keptUntil(key string, source int) time.Duration {
 // recoverWithLateDisk loses three of six nodes amid moves and splits. The first recovery is interrupted,
 // the second leaves spans missing, and the third rebuilds those from a disk that turns up.
 func recoverWithLateDisk(r *run) {
-	r.signsProbes = true
+	r.signsProbes, r.looseExpiry = true, true
 	r.found(5)
 	r.preload()
 	r.do("set", "move-rate", "1MB")
@@ -231,11 +231,12 @@ func recoverWithLateDisk(r *run) {
 }
 
 // recoverDuringUpgrade loses three of six nodes while only some run the new program, and gives up what has no copy.
+// The survivors run both, and finish the upgrade afterwards.
 func recoverDuringUpgrade(r *run) {
 	r.signsProbes = true
 	r.foundOld(6)
 	r.preload()
-	r.grace.Store(int64(faultGrace))
+	r.grace.Store(int64(upgradeGrace))
 	r.startCommands()
 	r.startLoad()
 	lost, survivors := r.victims()
@@ -244,16 +245,16 @@ func recoverDuringUpgrade(r *run) {
 		time.Sleep(2 * time.Second)
 	}
 	d := r.strikeDisaster(survivors[1], 4*time.Second, lost...)
-	_, err := r.drover(d.args("--allow-empty")...)
-	r.expect(err != nil, "recover ran although survivors had the old program")
-	survivors[1].install(r.binary, syscall.SIGTERM)
-	survivors[2].install(r.binary, syscall.SIGKILL)
-	time.Sleep(2 * time.Second)
-	r.gateShut.Store(int64(r.now()))
 	d.recover(d.args("--allow-empty")...)
-	r.gateOpen.Store(int64(r.now()))
-	r.expectExit(lost[1])
 	d.settle()
+	out, err := r.drover("upgrade")
+	r.expect(err == nil && strings.Contains(out, "is at version "+r.versionOf(*old)), "recover changed the cluster's version: %s %v", out, err)
+	for i, how := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		survivors[i+1].install(r.binary, how)
+		r.settle()
+	}
+	r.do("upgrade", "finish")
+	r.expectExit(lost[1])
 	r.load.stop()
 	heal := r.inflict(crash, survivors[2])
 	r.expectOldRefuses(survivors[2])
@@ -267,7 +268,7 @@ func recoverFromAnOldCopy(r *run) {
 	r.foundOld(6)
 	r.do("moves", "pause")
 	r.preload()
-	r.grace.Store(int64(faultGrace))
+	r.grace.Store(int64(upgradeGrace))
 	r.startLoad()
 	key := keyIn(buckets/2, "mixed/008")
 	whole := r.rangeOf(key)
@@ -311,6 +312,7 @@ func (r *run) expectExit(n *node) {
 
 // recoverFromDamage flips bits in the data of a cluster's only node. Its log is sound, so only the emptied spans may lose anything.
 func recoverFromDamage(r *run) {
+	r.looseExpiry = true
 	r.addNodes(1)
 	r.splitBuckets()
 	r.preload()

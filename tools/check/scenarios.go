@@ -54,6 +54,14 @@ var scenarios = []scenario{
 	{"pipeline-interleaved", 20, interleavedPipelines},
 	{"pipeline-large-values", 20, takeLargeValues},
 	{"overload-large-values", 40, overloadOfLargeValues},
+	{"restart-one-down", 40, restartWithOneDown},
+	{"reboot-alone", 20, rebootOfAnOnlyNode},
+	{"init-whole", 60, wholeAtBirth},
+	{"restore-race", 50, writesRaceARestore},
+	{"redis-paused-node", 30, writesWaitForAPausedNode},
+	{"redis-multi", 15, transactionsAreDiscarded},
+	{"zones-crowded", 70, zoneReturns},
+	{"volumes-missing", 60, startsWithoutVolumes},
 }
 
 // strikeDuringMoves inflicts each kind of fault twice, on one node at a time, so that every range keeps a majority.

@@ -6,9 +6,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,25 +20,9 @@ import (
 // foundOld is found, with the old program.
 func (r *run) foundOld(nodes int) {
 	r.program = *old
-	r.gateShut.Store(math.MaxInt64)
-	r.gateOpen.Store(math.MaxInt64)
+	r.looseExpiry = true
 	r.found(nodes)
 	r.program = r.binary
-}
-
-// checkGate judges whether op had to be refused because the upgrade was not finished, or had to be served.
-// The old program always refuses a new command.
-func (r *run) checkGate(op *history.Op, toOld bool) {
-	isNew := op.TTL > 0 || slices.Contains(op.Command[1:], "GET") || slices.ContainsFunc(op.Command, func(word string) bool {
-		return slices.Contains([]string{"KEEPTTL", "PTTL", "PERSIST", "GETSET", "GETDEL", "APPEND", "DELIFEQ"}, word)
-	})
-	switch {
-	case !isNew:
-	case op.Outcome == history.Invalid && op.Reply == "ERR" && (toOld || int64(op.Call) < r.gateOpen.Load()):
-		op.Outcome = history.Refused
-	case op.Outcome == history.Done && int64(op.Return) < r.gateShut.Load():
-		op.Outcome, op.Err = history.Invalid, "served before the upgrade was finished"
-	}
 }
 
 // install restarts n with another program.
@@ -56,7 +40,7 @@ func rollingUpgrade(r *run) {
 	r.foundOld(4)
 	r.preload()
 	r.do("set", "move-rate", "300KB")
-	r.grace.Store(int64(faultGrace))
+	r.grace.Store(int64(upgradeGrace))
 	r.startCommands()
 	r.startLoad()
 	install := func(program string, how syscall.Signal, nodes ...*node) {
@@ -87,7 +71,6 @@ func rollingUpgrade(r *run) {
 	r.do("set", "move-rate", "auto")
 	saved := r.backUp(func() {})
 
-	r.gateShut.Store(int64(r.now()))
 	planner, finishing := r.planner(), newGroup()
 	finishing.wg.Go(func() {
 		_, err := r.drover("upgrade", "finish")
@@ -98,7 +81,6 @@ func rollingUpgrade(r *run) {
 	finishing.stop()
 	r.do("wait", "--timeout", "60s")
 	r.do("upgrade", "finish")
-	r.gateOpen.Store(int64(r.now()))
 	time.Sleep(3 * time.Second)
 
 	victim := r.nodes[r.rand.IntN(5)]
@@ -114,6 +96,12 @@ func rollingUpgrade(r *run) {
 	time.Sleep(3 * time.Second)
 	r.load.stop()
 	r.restore(saved, 1, func(*run) func() { return func() {} })
+}
+
+func (r *run) versionOf(program string) string {
+	out, err := r.execute(program, time.Minute, "--version")
+	r.must("ask for a version", err)
+	return regexp.MustCompile(`\d+\.\d+\.\d+`).FindString(out)
 }
 
 func (r *run) planner() *node {
@@ -135,6 +123,6 @@ func (r *run) expectOldRefuses(n *node) {
 	before := digest()
 	_, err := r.execute(*old, 5*time.Second, "node", "--dir", n.dir, "--listen", n.listen(), "--advertise", n.addr(),
 		"--resp", n.respAddr(), "--http", n.httpAddr(), "--join", r.nodes[0].addr())
-	r.expect(err != nil && strings.Contains(err.Error(), "exit status") && strings.Contains(err.Error(), "0.2.0"), "the old program did not refuse %v's directory: %v", n, err)
+	r.expect(err != nil && strings.Contains(err.Error(), "exit status") && strings.Contains(err.Error(), r.versionOf(r.binary)), "the old program did not refuse %v's directory: %v", n, err)
 	r.expect(digest() == before, "the old program changed %v's directory", n)
 }

@@ -11,7 +11,7 @@ import (
 // These commands are not Redis's. They put what an operator did into a key's history.
 const (
 	// Restored is what a restore gave back, as a read that lasts as long as the backup did.
-	// Value is the value, Reply is that of PTTL, and TTL is the time from the restore's start until then.
+	// Value is the value, Reply is that of PTTL, which came TTL after the backup's end, and took Grace.
 	Restored = "RESTORED"
 
 	// A recovery may take a key back, at Rewind, to what it was at Mark.
@@ -28,6 +28,7 @@ type entry struct {
 	value            string
 	ttl              time.Duration // As it was given, or 0.
 	earliest, latest time.Duration // When it may expire, and when it must have.
+	loose            bool
 }
 
 // expiring returns e with the time to live that op gives, if any.
@@ -35,18 +36,23 @@ func (e entry) expiring(op Op) entry {
 	if op.TTL == 0 {
 		return entry{value: e.value}
 	}
-	e.ttl, e.earliest, e.latest = op.TTL, op.Call+op.TTL, never
+	e.ttl, e.earliest, e.latest, e.loose = op.TTL, op.Call+op.TTL, never, op.Loose
 	if op.Outcome == Done {
-		e.latest = op.Return + longest(op.TTL) + op.Grace
+		e.latest = op.Return + e.longest() + op.Grace
 	}
 	return e
 }
 
-// longest is the most that a time to live lasts while its range keeps its leader.
-func longest(ttl time.Duration) time.Duration { return ttl + ttl*21/1000 + time.Second }
+// longest is the most that e's time to live lasts while its range keeps its leader.
+func (e entry) longest() time.Duration {
+	if e.loose {
+		return e.ttl + e.ttl*21/1000 + time.Second
+	}
+	return e.ttl + e.ttl/1000 + time.Second
+}
 
-// couldHaveLeft reports whether PTTL could give reply for e, at some time up to by.
-func (e entry) couldHaveLeft(reply string, by time.Duration) bool {
+// couldHaveLeft reports whether PTTL could give reply for e, at some time between from and by.
+func (e entry) couldHaveLeft(reply string, from, by time.Duration) bool {
 	ms, _ := strconv.Atoi(reply)
 	left := time.Duration(ms) * time.Millisecond
 	switch {
@@ -54,8 +60,10 @@ func (e entry) couldHaveLeft(reply string, by time.Duration) bool {
 		return ms == -2
 	case e.ttl == 0:
 		return ms == -1
+	case e.loose:
+		return ms >= 0 && left <= e.longest() && left+time.Millisecond >= (e.earliest-by)/100*99
 	}
-	return ms >= 0 && left <= longest(e.ttl) && left+time.Millisecond >= (e.earliest-by)/100*99
+	return ms >= 0 && left <= min(e.longest(), e.latest-from) && left+time.Millisecond >= (e.earliest-by)/1000*999
 }
 
 func bit(b bool) string {
@@ -89,11 +97,11 @@ func (e entry) apply(op Op) []entry {
 	case "STRLEN":
 		return gives(strconv.Itoa(len(e.value)), e)
 	case "PTTL":
-		return onlyIf(e.couldHaveLeft(op.Reply, op.Return), []entry{e})
+		return onlyIf(e.couldHaveLeft(op.Reply, op.Call, op.Return), []entry{e})
 	case Restored:
 		by := op.Return + op.TTL
 		expiredSince := op.Value == "" && e.ttl > 0 && e.earliest <= by
-		return onlyIf(expiredSince || op.Value == e.value && e.couldHaveLeft(op.Reply, by), []entry{e})
+		return onlyIf(expiredSince || op.Value == e.value && e.couldHaveLeft(op.Reply, by-op.Grace, by), []entry{e})
 	case "SET":
 		reply, next := "OK", entry{value: op.Command[1]}.expiring(op)
 		if has("KEEPTTL") {

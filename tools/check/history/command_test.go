@@ -25,6 +25,12 @@ func restored(from, to time.Duration, value, pttl string) Op {
 	return Op{Key: "c", Kind: Get, Command: []string{Restored}, Value: value, Reply: pttl, Call: from * ms, Return: to * ms, Outcome: Done}
 }
 
+// after says how long a backup was in storage.
+func (op Op) after(d time.Duration) Op {
+	op.TTL = d
+	return op
+}
+
 // recovered lets the writes from 100 ms on be lost, at 200 ms.
 func recovered(ops ...Op) []Op { return Recovered(ops, Span{100 * ms, 300 * ms}, 200*ms) }
 
@@ -45,6 +51,9 @@ func TestOneWrongReplyIsCaught(t *testing.T) {
 		"expired although replaced":  {[]Op{lease, do(50, "GETSET b", "a"), do(5000, "GET", "b")}, ""},
 		"append drops the deadline":  {[]Op{hour, do(50, "APPEND b", "2"), do(60, "PTTL", "3599950")}, "-1"},
 		"deadline comes forward":     {[]Op{hour, do(60, "PTTL", "3599950")}, "3000000"},
+		"deadline creeps":            {[]Op{hour, do(3000000, "PTTL", "600100")}, "630000"},
+		"expires one percent late":   {[]Op{hour, do(3636000, "GET", "")}, "a"},
+		"does not age in a backup":   {[]Op{hour, restored(10, 20, "a", "3540000").after(time.Minute)}, "3599990"},
 		"GT shortens":                {[]Op{hour, do(60, "PEXPIRE 100 GT", "0")}, "1"},
 		"appended twice":             {[]Op{set, doubt("APPEND b", 1), do(9, "GET", "ab")}, "abb"},
 		"not a prefix":               {[]Op{set, doubt("APPEND b", 1), doubt("APPEND c", 2), do(9, "GET", "ab")}, "ac"},

@@ -51,6 +51,7 @@ type Op struct {
 	Reply   string        `json:",omitempty"` // A value, a number, "OK" or "ERR". Nil is empty.
 	TTL     time.Duration `json:",omitempty"` // The time to live that Command gives, from Call.
 	Grace   time.Duration `json:",omitempty"` // How much later faults may make that expiry.
+	Loose   bool          `json:",omitempty"` // That expiry may creep by 2.1%, and PTTL need not show the key's age.
 }
 
 // InDoubt reports whether op is a write that may or may not have applied.

@@ -1,0 +1,33 @@
+//go:build linux
+
+package main
+
+import (
+	"regexp"
+	"time"
+)
+
+// openBugs are the silences that "Known issues" in README.md owns up to. Each is one phase of one scenario, and
+// has a limit of its own, beyond which the bug does not explain it. No other kind of failure can be listed.
+var openBugs = []struct {
+	name, scenario, phase string
+	limit                 time.Duration
+}{
+	{"late-voter-needs-over-five-seconds", "net-needed-is-late", `one node dead, and one 1s late`, 10 * time.Second},
+	{"late-voter-needs-over-five-seconds", "disk-slow-election", `flushes of (200|240|300)ms on two nodes, and the third: [a-z ]+`, 10 * time.Second},
+	{"majority-waits-for-a-snapshot", "moves-needs-snapshots", `C is back and A is dead`, 15 * time.Second},
+}
+
+// openBugBehind returns the name of the open bug that explains a failure, if one does.
+func openBugBehind(scenario, failure string) string {
+	for _, bug := range openBugs {
+		found := regexp.MustCompile(`^` + bug.phase + `: the longest gap between writes was (\S+) `).FindStringSubmatch(failure)
+		if bug.scenario != scenario || found == nil {
+			continue
+		}
+		if gap, err := time.ParseDuration(found[len(found)-1]); err == nil && gap <= bug.limit {
+			return bug.name
+		}
+	}
+	return ""
+}
