@@ -34,7 +34,7 @@ func (n *node) machine() (command, env []string) {
 		n.r.must("boot a machine", os.WriteFile(filepath.Join(memory, "boot_id"), []byte(id), 0o444))
 	}
 	if n.r.isolated {
-		command = []string{"unshare", "--mount", "sh", "-c", `mount --bind "$0"/boot_id /proc/sys/kernel/random/boot_id && exec "$@"`, n.boot.memory}
+		command = []string{"unshare", "--mount", "--propagation", "slave", "sh", "-c", `mount --bind "$0"/boot_id /proc/sys/kernel/random/boot_id && exec "$@"`, n.boot.memory}
 	}
 	if n.r.offsetClocks {
 		ahead := fmt.Sprint(n.boot.ahead)

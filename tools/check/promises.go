@@ -93,6 +93,7 @@ var aims = map[string]string{
 	"redis-paused-node":                                         "D53",
 	"redis-multi":                                               "D8",
 	"zones-crowded":                                             "D23 D33 D54",
+	"grow-figures":                                              "D56",
 	"volumes-missing":                                           "D55",
 	"quiet":                                                     "B12 D23 D31",
 }
@@ -134,6 +135,7 @@ var signs = []struct{ pattern, breaks string }{
 	{`voters are replaced|declared dead`, "D21"},
 	{`^even, but|^even: `, "B8 D19 D34"},
 	{`^drover wait|no node is marked slow|every node is live`, "B8 D19"},
+	{`^/readyz passes on a node that cannot vote`, "D48"},
 	{`/readyz`, "D35"},
 	{`^replica ID`, "B7 D18"},
 	{`exited by itself|did not exit|^verify: signal: killed`, "D47"},

@@ -115,7 +115,7 @@ func rebootWithOneDown(r *run) {
 }
 
 // oldImageAfterAReboot has A and B take writes that C lacks. A stops, and B returns from a snapshot of its blocks that
-// nobody saw it pass, on a machine that has rebooted. If all have rebooted, the operator may have to trust A and C in the end.
+// nobody saw it pass, on a machine that has rebooted. If all have rebooted, B's old ID may never answer A, and the operator must then trust A and C.
 func oldImageAfterAReboot(all bool) func(*run) {
 	return func(r *run) {
 		r.diskSize = 1 << 30

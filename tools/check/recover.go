@@ -288,7 +288,7 @@ func recoverFromAnOldCopy(r *run) {
 	for _, n := range survivors {
 		n.program = r.binary
 	}
-	r.inflict(crash, survivors...)() // All at once, so that none remembers where the part went.
+	r.restart(survivors) // All at once, so that none remembers where the part went.
 	time.Sleep(2 * time.Second)
 	l := d.recover(d.args("--allow-empty")...)
 	r.expect(slices.ContainsFunc(l.Spans, func(s listedSpan) bool { return s.Start == key && s.Node == source.id }),

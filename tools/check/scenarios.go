@@ -61,6 +61,7 @@ var scenarios = []scenario{
 	{"redis-paused-node", 30, writesWaitForAPausedNode},
 	{"redis-multi", 15, transactionsAreDiscarded},
 	{"zones-crowded", 70, zoneReturns},
+	{"grow-figures", 50, figuresOfAGrowth},
 	{"volumes-missing", 60, startsWithoutVolumes},
 }
 
