@@ -46,7 +46,7 @@ func figuresOfAGrowth(r *run) {
 			continue
 		}
 		judged++
-		if s.Moves.Replicas+s.Moves.Requests > 0 {
+		if max(s.Moves.Replicas, s.Moves.Requests) >= 0.005 { // Less is shown as 0%.
 			r.fail("before any move has ended, status says that %v of the replicas and %v of the requests have moved", s.Moves.Replicas, s.Moves.Requests)
 			break
 		}
