@@ -105,6 +105,7 @@ Written by `go run ./tools/journal`.
 - [Comparing with etcd](measurements/etcd.md)
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
 - [`full` at full size](measurements/full-size.md)
+- [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
 - [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
 - [An independent check](measurements/independent-check.md)
 - [Faults on real machines](measurements/real-machines.md)
