@@ -18,8 +18,12 @@ Commands that had been read already get no new time from an answer that is heard
 
 **Cost.** Clients that sit out a pause of 1.25 s or more get `TRYAGAIN` for the writes that waited: see [one final error](../decisions/one-final-error.md). The process wakes 20 times a second.
 
-**What is left.** A shorter pause, a pause between the look and the send, and a machine that is frozen with its clock. The rest of a closed client's pipeline that was still in its own kernel
-arrives after the pause. The refusals ahead of it reset that connection, but only after a round trip.
+**What is left.** A shorter pause, a pause between the look and the send, and a machine that is frozen with its clock.
+
+**A long pipeline got through** that first fix. The paused node's kernel takes only some of it, and the rest arrives after the pause. An independent check sent a value of 400 KB and then a `SET`, and that `SET` applied after
+each of six pauses of 2 s or more, closed or not. So after a pause of 1.25 s the refusal lasts until the reader finds the socket empty at the end of a command. An empty socket alone would not do, since it is also empty for a round trip
+while the window reopens. Closing the connection would be exact, but libraries resend after that. The cost is that a bulk load which never lets the node catch up is refused to its end.
+Input that happens to be cut between two commands still passes, and so does the rest of a closed client's pipeline after a shorter pause, since its close waits behind its data.
 
 **The native port** did not show this. A request carries its deadline, and a leader that was replaced commits nothing: a put that was cancelled at a paused leader undid a later one in none of three runs.
 By reading, one case is left. A client that cannot reach the leader sends its write through a follower, which is paused, and cancels it before its deadline. The follower can still forward it when it wakes. The call has ended as `ErrUnknown`, so that is true.

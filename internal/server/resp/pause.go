@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,10 +11,15 @@ import (
 // While a node stands still, its kernel goes on taking connections and commands. Their clients give up, and write
 // the same keys through other nodes. So a write that has waited out a pause is refused if its client has
 // closed the connection, or if the pause has used up half of its time. Waiting behind other commands counts for nothing.
+// The kernel takes only so much, and the rest of a pipeline waits on the client's machine. So a long pause
+// also counts for all that follows its input without a break.
 
 const (
 	// leastPause is the shortest that is noticed. A busy machine holds any process up for less.
 	leastPause = 250 * time.Millisecond
+
+	// untilBreak stands for the end of input that is still coming.
+	untilBreak = math.MaxUint64
 
 	behindPause = "the node stood still while the command waited"
 )
@@ -21,7 +27,7 @@ const (
 // A wait is a pause, as one connection met it.
 type wait struct {
 	pause   time.Duration
-	arrived uint64 // The bytes that had come when it ended.
+	arrived uint64 // The bytes that may have waited it out, or untilBreak.
 }
 
 // A pauseWatch notices when the process has stood still, and tells every connection.
@@ -83,9 +89,27 @@ func (p *pipeline) waitedOut(pause time.Duration) {
 		pause = max(pause, earlier.pause) // Some of the input has waited out both.
 	}
 	arrived, _ := p.tcp.Input()
+	if pause >= p.server.budget/2 && arrived > p.parsed.Load() {
+		arrived = untilBreak
+	}
 	p.wait.Store(&wait{pause, arrived})
 	if p.tcp.PeerClosed() {
 		go p.stopSending(behindPause)
+	}
+}
+
+// atBreak notes that all which has been read makes whole commands. If no more has come, that ends a wait:
+// input that a full socket has held back comes without regard to the ends of commands.
+func (p *pipeline) atBreak() {
+	if p.tcp == nil {
+		return
+	}
+	p.server.pauses.catchUp()
+	p.parsed.Store(p.tcp.Taken())
+	if w := p.wait.Load(); w != nil && w.arrived == untilBreak {
+		if arrived, unread := p.tcp.Input(); unread == 0 {
+			p.wait.CompareAndSwap(w, &wait{w.pause, arrived})
+		}
 	}
 }
 

@@ -58,6 +58,17 @@ func TestAWriteThatEndsAfterALongPauseIsRefusedToo(t *testing.T) {
 	c.expect("-TRYAGAIN")
 }
 
+// The rest stands for what a full socket has held back on the client's machine.
+func TestWritesThatFollowWithoutABreakAfterALongPauseAreRefusedToo(t *testing.T) {
+	sets := encode("SET", "a", "old") + encode("SET", "b", "old") + encode("SET", "c", "old")
+	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(sets[:10]) })
+	c.sendRaw(sets[10 : len(sets)/2])
+	c.expect("-TRYAGAIN")
+	c.sendRaw(sets[len(sets)/2:])
+	c.expect("-TRYAGAIN", "-TRYAGAIN")
+	c.script("SET d new => OK\nGET b => nil\nGET c => nil")
+}
+
 func TestAShortPauseRefusesOnlyTheWritesOfAClientThatHasGone(t *testing.T) {
 	_, c := afterAPause(t, 2*leastPause, func(c *client) { c.send("SET a 1") })
 	c.expect("OK")
