@@ -22,6 +22,24 @@ func TestWhatIsStillBeingCopiedHasNotMoved(t *testing.T) {
 	}
 }
 
+func TestRequestsThatStopHaveNotMoved(t *testing.T) {
+	m := even(t, 3, 30, 1<<20)
+	m.copied = func(ranges.NodeID) bool { return false }
+	m.join(3)
+	for _, perS := range []float64{100, 10, 0.1, 0} {
+		for _, r := range m.ranges {
+			r.WritesPerS, r.ReadsPerS = perS, 0
+			m.report(r)
+		}
+		for range 30 {
+			m.run(time.Second)
+			if moved := m.Summary().Moved; moved.Requests > 0.05 {
+				t.Fatalf("at %v writes a second for each range, before any copy has arrived: %+v", perS, moved)
+			}
+		}
+	}
+}
+
 func TestNothingRemainsToMoveOnOneNode(t *testing.T) {
 	m := newModel(t, 1)
 	m.join(1)
