@@ -21,7 +21,9 @@ The first had been [called impossible](../bugs/init-founds-a-second-cluster.md).
 Each try looks up every name, and greets all its addresses. A name such as `localhost` has an IPv6 address at which nobody listens, so a family in which no address answers is ignored if the other has one that does.
 
 **A wrong guess:** that "advise `init` only if all the others answer and wait" would end the bad advice. It does nothing for the disasters, where all the others do answer and wait. But members already greet the addresses of silent members every second.
-The greeting now names their cluster, and a waiting node that has had one in the last 10 s refuses `init`, says who called, and tells its peers. The advice waits 5 s for such a call. `init` itself does not, so a script that runs it within a second of the start can still get through.
+The greeting now names their cluster, and a waiting node that has had one in the last 10 s refuses `init`, says who called, and tells its peers. The advice waits 5 s for such a call. At first `init` itself did not, and an independent check founded a second cluster with it, twice in two tries, by running it right after the start.
+To wait the 5 s would slow every new cluster. But a cluster's links redial a missing peer every 250 ms, so `init` waits until the node has listened for 500 ms, and only if it was dialed, for the greeting. That costs a new cluster at most 500 ms.
+A cluster that is down, or that has no link to the node that is asked and has yet to greet any, is still not seen.
 The node does not join the caller by itself: a cluster with a mistyped list would then capture strangers.
 
 ## The first voters

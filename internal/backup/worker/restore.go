@@ -160,10 +160,16 @@ var errRecovered = api.Errorf(api.Refused, "`drover recover` has run meanwhile, 
 var ErrUncertain = api.Errorf(api.Refused, "`drover recover` has rebuilt the system range, and could not tell whether the restore had ended, "+
 	"so going on might overwrite what clients have written; unless it had succeeded, restore into a new cluster")
 
+// ErrEnded stops a run whose restore cannot be resumed.
+var ErrEnded = api.Errorf(api.Refused, "another `drover restore` has taken over, and has finished or dismissed the restore")
+
 // whyChanged explains to a run why r is not the record that it has left.
 func (r Restore) whyChanged() error {
-	if r.Uncertain {
+	switch {
+	case r.Uncertain:
 		return ErrUncertain
+	case r.Backup == "" || r.Opening():
+		return ErrEnded
 	}
 	return errTakenOver
 }

@@ -56,6 +56,8 @@ type Status struct {
 	Restoring string `json:"restoring,omitempty"`
 	// RestoreUncertain says that a recovery could not tell whether that restore had ended, so that it cannot be resumed.
 	RestoreUncertain bool `json:"restore_in_doubt,omitempty"`
+	// RestoreEnding says that it has been loaded or given up, and that some ranges may serve clients already.
+	RestoreEnding bool `json:"restore_ending,omitempty"`
 }
 
 // RestoreKey is where the system range keeps the record of the latest restore, as JSON. It is missing before the first.

@@ -15,17 +15,21 @@ import (
 // restoringTimeout is short, because the status is needed most when the system range is in trouble.
 const restoringTimeout = 250 * time.Millisecond
 
-// restoring returns api.Status.Restoring and RestoreUncertain, from this node's replica of the system range, which should lead.
-func (a *Agent) restoring(ctx context.Context) (backup string, uncertain bool) {
+// restoring reads the record of a restore from this node's replica of the system range, which should lead.
+func (a *Agent) restoring(ctx context.Context) membership.RestoreCopy {
 	ctx, cancel := context.WithTimeout(ctx, restoringTimeout)
 	defer cancel()
 	resp, err := coordinatorEnv{a}.Submit(ctx, &wire.Request{Op: wire.Get, Range: ranges.SystemRange, Key: []byte(api.RestoreKey)})
 	if err != nil {
-		held := a.heldRestore(context.WithoutCancel(ctx))
-		return held.Backup, held.Uncertain
+		return a.heldRestore(context.WithoutCancel(ctx))
 	}
 	record := api.DecodeRestore(resp.Value)
-	return record.Backup, record.Uncertain
+	return membership.RestoreCopy{Backup: record.Backup, Uncertain: record.Uncertain, Gate: record.Gate}
+}
+
+func showRestore(s *api.Status, r membership.RestoreCopy) {
+	s.Restoring, s.RestoreUncertain = r.Backup, r.Uncertain
+	s.RestoreEnding = r.Backup != "" && r.Gate != 0 && !r.Gate.Closed()
 }
 
 // shareRestore copies the record of a restore to the member list if it has begun or ended, so that it outlasts the system range's nodes.

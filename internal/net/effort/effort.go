@@ -117,6 +117,9 @@ const (
 	maxPause = 250 * time.Millisecond
 )
 
+// RedialTime is ample for a node that has begun to listen to be dialed by the peers that miss it.
+const RedialTime = 2 * maxPause
+
 // Pause returns how long to leave a node alone after so many failures in a row.
 func Pause(failures int) time.Duration {
 	if failures == 0 {

@@ -52,6 +52,8 @@ func TestANewClusterServesOnlyWithThreeVoters(t *testing.T) {
 			}
 			return nil
 		})
+		c.prints("refuses clients until its data has 3 copies", "status")
+		c.refuses("short of replicas", "wait", "--timeout", "1s")
 	}
 
 	third.Kill()
@@ -102,6 +104,22 @@ func TestNodesThatAClusterLooksForFoundNoOther(t *testing.T) {
 	}
 	out, err := listed[0].Run(testContext(t), "init")
 	if err == nil || !strings.Contains(err.Error(), later[0].Listen) && !strings.Contains(err.Error(), later[1].Listen) {
+		t.Errorf("init printed %q, and ended with %v", out, err)
+	}
+}
+
+// A script starts the first node, which has no list and has lost its directory, and runs init at once.
+func TestInitRightAfterAStartFoundsNoSecondCluster(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1})
+	first := c.Node(0)
+	_, err := c.Add(testContext(t), 2)
+	check(t, err)
+	c.wait()
+	first.Kill()
+	first.Flags = []string{"--join", first.Listen}
+	c.startEmpty(first)
+	if out, err := first.Run(testContext(t), "init"); err == nil || !strings.Contains(err.Error(), "there is a cluster already") {
 		t.Errorf("init printed %q, and ended with %v", out, err)
 	}
 }

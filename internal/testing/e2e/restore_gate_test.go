@@ -151,6 +151,9 @@ func TestDismissingARestoreLetsClientsIn(t *testing.T) {
 	h.release[0]()
 	h.release[1]()
 	h.failsWith("taken over")
+	if strings.Contains(h.err.Error(), "resumes") {
+		t.Errorf("a restore that was dismissed has said: %v", h.err)
+	}
 	h.refuses("not empty", "restore", "--from", s3URL)
 	h.contents().mustEqual(t, want)
 	if s := h.status(); s.Restoring != "" {
@@ -181,6 +184,7 @@ func TestAnInterruptedRestoreSparesKeysOfAnOpenRange(t *testing.T) {
 	c.prints("from a client", "get", "a")
 
 	interrupt(worker.Restore{Backup: id, Run: 2, Gate: 4, Complete: true})
+	c.prints("some ranges may serve clients", "status")
 	c.run("restore", "--from", url)
 	c.prints("from a client", "get", "a")
 	if s := c.status(); s.Restoring != "" {

@@ -22,7 +22,7 @@ function troubles(status, blocked) {
   add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable${status.planner ? '' : ', as far as this node can see'}`,
     `${status.planner ? '' : 'if it is only cut off, they may serve, so look at another node first; then '}start any missing node with its directory; if the disks are gone for good, see "drover recover --help"`);
   add(status.restore_in_doubt, 'warn', 'A restore may be unfinished', 'a recovery could not tell; if "drover restore" had succeeded, run "drover restore --dismiss", and otherwise restore into a new cluster');
-  add(status.restoring && !status.restore_in_doubt, 'warn', 'A restore is unfinished', 'clients are refused; if "drover restore" has stopped, run it again, or give it up with --dismiss');
+  add(status.restoring && !status.restore_in_doubt, 'warn', 'A restore is unfinished', status.restore_ending ? 'it loads no more, and some ranges may serve clients; if "drover restore" has stopped, end it with --dismiss' : 'clients are refused; if "drover restore" has stopped, run it again, or give it up with --dismiss');
   add(!status.planner, 'warn', 'No planner', 'nothing is repaired or moved, and sizes are unknown, until most of the system range\'s nodes are back, unless it is only this node that is cut off');
   add(status.planner && status.stale, 'warn', 'These figures may be old or partial', status.stale);
   addNodes(n => n.state === 'dead', 'dead', 'replicas are replaced wherever a range has a majority');
