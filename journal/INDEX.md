@@ -106,6 +106,7 @@ Written by `go run ./tools/journal`.
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
 - [`full` at full size](measurements/full-size.md)
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
+- [An independent check of founding, restores, the Redis port, recovery and upgrades](measurements/independent-check-of-founding-restores-and-upgrades.md)
 - [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
 - [An independent check](measurements/independent-check.md)
 - [Faults on real machines](measurements/real-machines.md)
