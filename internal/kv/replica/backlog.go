@@ -27,13 +27,13 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 	if len(b.entries) > 0 && ranges.Index(b.entries[0].GetIndex()) == fetch.First {
 		return slices.Clip(b.entries), nil
 	}
-	if len(b.reading) > len(l.followers) || slices.Contains(b.reading, fetch.First) {
+	if len(b.reading) > len(l.Followers) || slices.Contains(b.reading, fetch.First) {
 		return nil, raft.ErrCompacted // The follower's next Raft heartbeat brings us back.
 	}
 	b.reading = append(b.reading, fetch.First)
 	r.env.ReadBacklog(l.asker(fetch.First), fetch.Do, func() {
 		b.reading = slices.DeleteFunc(b.reading, func(i ranges.Index) bool { return i == fetch.First })
-		entries, err := r.log.FinishFetch(fetch)
+		entries, err := r.Log.FinishFetch(fetch)
 		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {
 			panic(fmt.Errorf("%w: %w", ErrUnreadable, err))
 		}
@@ -42,8 +42,8 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 			return // DropLost deals with a lost entry.
 		}
 		b.entries = entries
-		r.raft.ResendFrom(fetch.First, r.term)
-		r.schedule()
+		r.raft.ResendFrom(fetch.First, r.Term)
+		r.Wake()
 		b.entries = nil
 	})
 	return nil, raft.ErrCompacted
@@ -53,9 +53,9 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 // does not say, and a wrong guess only has the read wait in another node's queue.
 func (l *leadership) asker(first ranges.Index) (node ranges.NodeID) {
 	var nearest ranges.Index
-	for _, f := range l.followers {
-		if f.peer.Live() && nearest <= f.match && f.match < first {
-			node, nearest = f.peer.Node, f.match
+	for _, f := range l.Followers {
+		if f.Peer.Live() && nearest <= f.Match && f.Match < first {
+			node, nearest = f.Peer.Node, f.Match
 		}
 	}
 	return node
@@ -69,14 +69,14 @@ func (l *leadership) asker(first ranges.Index) (node ranges.NodeID) {
 // ErrUnreadable. It cannot wait for the entry to commit: as a leader, it could keep its
 // followers from committing anything. After a restart it waits for a snapshot instead.
 func (r *Replica) DropLost() (wantsFlush bool) {
-	lost, a := r.log.Lost(), &r.applying
-	if r.life == alive && lost > r.state.Applied+ranges.Index(len(a.entries)) {
+	lost, a := r.Log.Lost(), &r.applying
+	if r.life == alive && lost > r.State.Applied+ranges.Index(len(a.entries)) {
 		panic(fmt.Errorf("%w: %v has not applied entry %d: %w", ErrUnreadable, r, lost, raftlog.ErrLostEntry))
 	}
 	if lost > a.durability.through(r.env.Engine.Durable()) {
-		return lost <= r.state.Applied
+		return lost <= r.State.Applied
 	}
-	r.log.Truncate(lost)
-	r.schedule()
+	r.Log.Truncate(lost)
+	r.Wake()
 	return false
 }

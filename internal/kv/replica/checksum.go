@@ -16,12 +16,12 @@ func (r *Replica) StartChecksum(nonce uint64) error {
 	if err := r.mayPropose(); err != nil {
 		return err
 	}
-	r.lead.urgent = r.propose(statemachine.Checksum{Nonce: nonce}.Encode())
+	r.lead.Urgent = r.propose(statemachine.Checksum{Nonce: nonce}.Encode())
 	return nil
 }
 
 // applyChecksum freezes the data as it is at this entry, to be hashed off the loop.
 func (r *Replica) applyChecksum(c statemachine.Checksum) {
-	data := r.env.Engine.View(r.state.Home.Space, r.state.Desc.Span)
-	r.env.Hash(r.Range(), r.state.Desc.Span, c.Nonce, r.state.Applied, r.state.Hasher(data))
+	data := r.env.Engine.View(r.State.Home.Space, r.State.Desc.Span)
+	r.env.Hash(r.Range(), r.State.Desc.Span, c.Nonce, r.State.Applied, r.State.Hasher(data))
 }

@@ -8,12 +8,6 @@ import (
 
 // In Raft only a leader says how far the log has committed. Replicas without a leader also tell each other.
 
-// commitHint returns what another replica needs for adoptCommit.
-func (r *Replica) commitHint() wire.Extra {
-	term, _ := r.log.Term(r.commit)
-	return wire.Extra{Term: r.term, Commit: r.commit, CommitTerm: term}
-}
-
 // adoptChange is adoptCommit, if the log may hold a change of membership that this
 // replica does not know to have committed.
 //
@@ -21,21 +15,21 @@ func (r *Replica) commitHint() wire.Extra {
 // knows that the joint configuration ended, so it cannot campaign, while the others
 // still need its vote and have a shorter log.
 func (r *Replica) adoptChange(from ranges.ReplicaID, hint wire.Extra) {
-	if r.commit < r.lastChange && !mutant.On("no-commit-with-votes") {
+	if r.Commit < r.lastChange && !mutant.On("no-commit-with-votes") {
 		r.adoptCommit(from, hint)
 	}
 }
 
 // adoptCommit learns from a replica that does not lead how far the log committed.
 func (r *Replica) adoptCommit(from ranges.ReplicaID, hint wire.Extra) {
-	if hint.Commit <= r.commit {
+	if hint.Commit <= r.Commit {
 		return
 	}
 	r.handleReady()
-	if term, ok := r.log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.supportsLeader() {
+	if term, ok := r.Log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.supportsLeader() {
 		return
 	}
 	// The term rises with the commit index, for the reason given on statemachine.State.Term.
-	r.raft.AdoptCommit(from, max(r.term, hint.Term), hint.Commit)
+	r.raft.AdoptCommit(from, max(r.Term, hint.Term), hint.Commit)
 	r.handleReady()
 }

@@ -1,8 +1,6 @@
 package replica
 
-import (
-	"github.com/drover-kv/drover/internal/base/ranges"
-)
+import "github.com/drover-kv/drover/internal/base/ranges"
 
 // An EventKind says what an Event is about.
 type EventKind uint8
@@ -41,5 +39,5 @@ type Event struct {
 
 // Event returns an event about r, to be filled in.
 func (r *Replica) Event(kind EventKind) Event {
-	return Event{Kind: kind, Desc: r.state.Desc, Replica: r.id, Term: r.term, Leader: r.lead != nil}
+	return Event{Kind: kind, Desc: r.State.Desc, Replica: r.Self, Term: r.Term, Leader: r.lead != nil}
 }

@@ -23,11 +23,11 @@ func (u unusable) Unwrap() []error { return []error{ErrUnreadable, u.error} }
 // entry that this replica has acknowledged, and Raft would commit whatever the log has in its place.
 func (r *Replica) checkAcknowledged(m *raftpb.Message, extra wire.Extra) {
 	commit := ranges.Index(m.GetCommit())
-	if m.GetType() != raftpb.MsgHeartbeat || commit <= r.commit {
+	if m.GetType() != raftpb.MsgHeartbeat || commit <= r.Commit {
 		return
 	}
 	// The leader gives no term if it has truncated the entry.
-	if term, ok := r.log.Term(commit); !ok || (extra.CommitTerm != 0 && extra.CommitTerm != term) {
+	if term, ok := r.Log.Term(commit); !ok || (extra.CommitTerm != 0 && extra.CommitTerm != term) {
 		panic(unusable{fmt.Errorf("%w: %v lacks entry %d, which it has acknowledged", ErrForgotten, r, commit)})
 	}
 }

@@ -49,9 +49,9 @@ func (r *Replica) forked(format string, args ...any) {
 // checkAgrees takes an append from the present leader, before Raft does.
 func (r *Replica) checkAgrees(m *raftpb.Message) {
 	index, term := ranges.Index(m.GetIndex()), ranges.Term(m.GetLogTerm())
-	for i := 0; index <= r.commit; i++ {
+	for i := 0; index <= r.Commit; i++ {
 		// Of an entry that has been truncated, the log knows only that its term is no later than the next ones'.
-		if own, ok := r.log.Term(max(index, r.log.Truncated())); ok && term != 0 && own != term && (own < term || index >= r.log.Truncated()) {
+		if own, ok := r.Log.Term(max(index, r.Log.Truncated())); ok && term != 0 && own != term && (own < term || index >= r.Log.Truncated()) {
 			r.forked("has entry %d of term %d, and its leader one of term %d", index, own, term)
 		}
 		if i == len(m.Entries) {
@@ -65,15 +65,15 @@ func (r *Replica) checkAgrees(m *raftpb.Message) {
 // That is in memory, so an ordinary election reads no old entries.
 func (r *Replica) askOpenings(leader ranges.ReplicaID, m *raftpb.Message) {
 	j, index := &r.junction, ranges.Index(m.GetIndex())
-	if own, ok := r.log.Term(index); index >= r.commit && (!ok || own != ranges.Term(m.GetLogTerm())) {
+	if own, ok := r.Log.Term(index); index >= r.Commit && (!ok || own != ranges.Term(m.GetLogTerm())) {
 		return // Raft will refuse it.
 	}
 	if term := ranges.Term(m.GetTerm()); j.leader != leader || j.term != term {
-		*j = junction{leader: leader, term: term, at: max(index, r.commit), had: r.log.Last()}
+		*j = junction{leader: leader, term: term, at: max(index, r.Commit), had: r.Log.Last()}
 	}
 	for _, e := range m.Entries {
 		index := ranges.Index(e.GetIndex())
-		if own, _ := r.log.Term(index); index > j.had || own != ranges.Term(e.GetTerm()) {
+		if own, _ := r.Log.Term(index); index > j.had || own != ranges.Term(e.GetTerm()) {
 			break
 		}
 		j.at = max(j.at, index)
@@ -86,10 +86,10 @@ func (r *Replica) askOpenings(leader ranges.ReplicaID, m *raftpb.Message) {
 
 // tellOpenings answers a follower's KindAskSum. One that gets no answer asks again.
 func (r *Replica) tellOpenings(to ranges.ReplicaID, s wire.Sum) {
-	if r.lead == nil || s.Term != r.term {
+	if r.lead == nil || s.Term != r.Term {
 		return
 	}
-	s.Lacks = s.Through > r.log.Last()
+	s.Lacks = s.Through > r.Log.Last()
 	if !s.Lacks {
 		openings, err := r.openings(s.Through)
 		if err != nil || r.sumForOldPeer(&s) != nil {
@@ -103,7 +103,7 @@ func (r *Replica) tellOpenings(to ranges.ReplicaID, s wire.Sum) {
 
 func (r *Replica) heardOpenings(from ranges.ReplicaID, s wire.Sum) {
 	j := &r.junction
-	if from != j.leader || s.Term != j.term || s.Term < r.term || s.Through > r.log.Last() {
+	if from != j.leader || s.Term != j.term || s.Term < r.Term || s.Through > r.Log.Last() {
 		return
 	}
 	if s.Lacks {
@@ -123,29 +123,29 @@ func (r *Replica) heardOpenings(from ranges.ReplicaID, s wire.Sum) {
 
 // CheckReplaceable must come before a snapshot replaces the replica.
 func (r *Replica) CheckReplaceable(snapshot *statemachine.State) {
-	if snapshot.Desc.Generation.Recovery() != r.state.Desc.Generation.Recovery() {
+	if snapshot.Desc.Generation.Recovery() != r.State.Desc.Generation.Recovery() {
 		return // A recovery has started the log afresh.
 	}
 	theirs := snapshot.Openings()
-	if term, ok := r.log.Term(r.commit); ok && theirs.Deny(snapshot.Applied, r.commit, term) {
-		r.forked("has committed entry %d of term %d, and the others one of another term", r.commit, term)
+	if term, ok := r.Log.Term(r.Commit); ok && theirs.Deny(snapshot.Applied, r.Commit, term) {
+		r.forked("has committed entry %d of term %d, and the others one of another term", r.Commit, term)
 	}
-	own, err := r.openings(r.log.Last())
+	own, err := r.openings(r.Log.Last())
 	if err != nil {
-		own = r.state.Openings()
+		own = r.State.Openings()
 	}
-	if term, found := own.Conflict(theirs, r.log.Last()); found {
+	if term, found := own.Conflict(theirs, r.Log.Last()); found {
 		r.forked("has other entries than the others at the start of term %d", term)
 	}
 }
 
 // openings returns those of the applied entries, and of the log's as far as through.
 func (r *Replica) openings(through ranges.Index) (statemachine.Openings, error) {
-	all, before := r.state.Openings(), r.state.AppliedTerm
-	for i := r.state.Applied + 1; i <= through; i++ {
-		term, _ := r.log.Term(i)
+	all, before := r.State.Openings(), r.State.AppliedTerm
+	for i := r.State.Applied + 1; i <= through; i++ {
+		term, _ := r.Log.Term(i)
 		if all.Wants(i, term, before) {
-			entries, err := r.log.Entries(i, i+1, 0)
+			entries, err := r.Log.Entries(i, i+1, 0)
 			if err != nil {
 				return nil, err
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
 // These tests take the two halves of the lease alone. The simulator's scripts test them together.
@@ -43,12 +44,12 @@ func TestALeaseNeedsAMajorityOfEachVoterSet(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			peers := liveness.New(1, 0, start, noWatcher{})
 			replicas := []ranges.Replica{{ID: 1, Node: 1, Role: c.roles[0]}}
-			var followers []follower
+			var followers []view.Follower
 			for i, answered := range c.answered {
 				member := ranges.Replica{ID: ranges.ReplicaID(i + 2), Node: ranges.NodeID(i + 2), Role: c.roles[i+1]}
 				peers.Receive(member.Node, &wire.Heartbeat{Boot: 1, Sent: 1, EchoBoot: 1, Echo: start, Epoch: epoch}, start)
 				replicas = append(replicas, member)
-				followers = append(followers, follower{id: member.ID, peer: peers.Peer(member.Node), epoch: answered})
+				followers = append(followers, view.Follower{ID: member.ID, Peer: peers.Peer(member.Node), Epoch: answered})
 			}
 			l := newLease(1, replicas, followers, 0, ranges.Span{})
 			if got := l.holds(start.Add(liveness.SupportDuration/2), sentAtStart); got != c.want {

@@ -3,13 +3,14 @@ package replica
 import (
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // lookaheadTimeout is how long a write waits for a lookahead before it goes into the
 // log undecided, so that a slow disk does not get it refused. The alarm is one that
 // proposing it would have set anyway.
-const lookaheadTimeout = lostAfter
+const lookaheadTimeout = view.LostAfter
 
 // A lookahead is a leader's read of the keys that its waiting writes will test. With
 // it the leader decides them, and no replica has to read in order to apply them. An
@@ -30,26 +31,26 @@ type lookahead struct {
 // leadership, they are treated like any other that has not been proposed.
 func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 	l, a := r.lead, &r.lead.lookahead
-	until := r.writes.calls[0].arrived.Add(lookaheadTimeout)
+	until := r.calls.writes.calls[0].arrived.Add(lookaheadTimeout)
 	known, a.values = a.values, nil
 	switch {
 	case a.fetching:
-		return nil, a.at != l.last || r.due(until)
-	case known != nil && a.at == l.last:
+		return nil, a.at != l.Last || r.due(until)
+	case known != nil && a.at == l.Last:
 		return known, true
-	case r.state.Applied < l.last && !mutant.On("decided-behind-unapplied"):
+	case r.State.Applied < l.Last && !mutant.On("decided-behind-unapplied"):
 		return nil, true // Storage is behind the log, and a busy range must not wait for it.
 	}
-	needs := needsOf(r.writes.calls)
-	if values, known := needs.Peek(r.env.Engine, r.state.Home.Space); known || r.due(until) {
+	needs := needsOf(r.calls.writes.calls)
+	if values, known := needs.Peek(r.env.Engine, r.State.Home.Space); known || r.due(until) {
 		return values, true
 	}
-	a.at, a.fetching = l.last, true
+	a.at, a.fetching = l.Last, true
 	r.fetch(needs, func(values statemachine.Values) {
 		a.fetching = false
-		if len(r.writes.calls) > 0 {
+		if len(r.calls.writes.calls) > 0 {
 			a.values = values
-			r.schedule()
+			r.Wake()
 		}
 	})
 	return nil, false
@@ -57,7 +58,7 @@ func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 
 // needsOf returns what one entry's worth of calls will test.
 func needsOf(calls []call) (needs statemachine.Needs) {
-	for n, bytes := 0, 0; n < len(calls) && bytes < maxEntryBytes; n++ {
+	for n, bytes := 0, 0; n < len(calls) && bytes < view.MaxEntryBytes; n++ {
 		req := calls[n].req
 		bytes += statemachine.WriteBytes(req)
 		if statemachine.Decidable(req.Op, req.Options) {

@@ -15,9 +15,9 @@ const summedEntries = 8
 
 // sumForOldPeer fills in the checksum of the entries that s asks about, if any.
 func (r *Replica) sumForOldPeer(s *wire.Sum) error {
-	s.After, s.Checksum = max(s.After, r.log.Truncated(), r.log.Lost(), s.Through-min(s.Through, summedEntries)), 0
+	s.After, s.Checksum = max(s.After, r.Log.Truncated(), r.Log.Lost(), s.Through-min(s.Through, summedEntries)), 0
 	for i := s.After; i < s.Through; i++ {
-		entries, err := r.log.Entries(i+1, i+2, 0)
+		entries, err := r.Log.Entries(i+1, i+2, 0)
 		if err != nil {
 			return err
 		}
@@ -29,6 +29,6 @@ func (r *Replica) sumForOldPeer(s *wire.Sum) error {
 
 // tellRemovedOldPeer answers a KindAskSum of term zero, with which a removed replica asks how the terms began.
 func (r *Replica) tellRemovedOldPeer(to ranges.Replica, asked wire.Sum) {
-	sum := &wire.Sum{After: asked.After, Through: r.state.Applied, Openings: string(r.state.Openings().Append(nil))}
-	r.env.Send(to.Node, wire.Message{Kind: wire.KindSum, Range: r.Range(), From: r.id, To: to.ID, Sum: sum})
+	sum := &wire.Sum{After: asked.After, Through: r.State.Applied, Openings: string(r.State.Openings().Append(nil))}
+	r.env.Send(to.Node, wire.Message{Kind: wire.KindSum, Range: r.Range(), From: r.Self, To: to.ID, Sum: sum})
 }

@@ -58,12 +58,12 @@ func (o *OldValues) restore(id wire.WriteID, result statemachine.Result) statema
 	return result
 }
 
-// keepOldValues takes the long values that an entry's writes have returned, by their places in it.
-func (r *Replica) keepOldValues(writes statemachine.Writes, results map[int]statemachine.Result) {
+// keepLong takes the long values that an entry's writes have returned, by their places in it.
+func (o *OldValues) keepLong(writes statemachine.Writes, results map[int]statemachine.Result) {
 	place := 0
 	for w := range writes.All() {
 		if result, long := results[place]; long && w.Options.Room == 0 {
-			r.env.OldValues.keep(w.ID, result)
+			o.keep(w.ID, result)
 		}
 		place++
 	}

@@ -14,17 +14,17 @@ func (r *Replica) StartProbe() (Probe, error) {
 	if err := r.mayPropose(); err != nil {
 		return Probe{}, err
 	}
-	r.lead.urgent = r.propose(nil)
-	return Probe{r.term, r.lead.urgent}, nil
+	r.lead.Urgent = r.propose(nil)
+	return Probe{r.Term, r.lead.Urgent}, nil
 }
 
 // Probed returns nil if p has committed, and no change of the descriptor is under way that could
 // leave the range without a majority. It returns ErrBusy while that may yet come.
 func (r *Replica) Probed(p Probe) error {
 	switch {
-	case r.lead == nil || r.term != p.term:
+	case r.lead == nil || r.Term != p.term:
 		return ErrNotLeader
-	case r.state.Applied < p.index || r.changing():
+	case r.State.Applied < p.index || r.lead.Changing():
 		return ErrBusy
 	}
 	return nil

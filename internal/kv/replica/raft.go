@@ -10,6 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
 // ErrUnreadable is wrapped by the panic of any call that needs an entry which the
@@ -18,11 +19,11 @@ var ErrUnreadable = errors.New("the log cannot be read")
 
 func newRaftGroup(r *Replica) raftgroup.Group {
 	return raftgroup.New(raftgroup.Config{
-		ID:             r.id,
+		ID:             r.Self,
 		Storage:        (*raftStorage)(r),
-		Applied:        r.state.Applied,
+		Applied:        r.State.Applied,
 		Scratch:        &r.env.raft,
-		MaxAppendBytes: maxEntryBytes,
+		MaxAppendBytes: view.MaxEntryBytes,
 	})
 }
 
@@ -31,24 +32,24 @@ func newRaftGroup(r *Replica) raftgroup.Group {
 type raftStorage Replica
 
 func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	hard := &raftpb.HardState{Term: new(uint64(s.term)), Vote: new(uint64(s.vote)), Commit: new(uint64(s.commit))}
-	return hard, confState(s.state.Desc), nil
+	hard := &raftpb.HardState{Term: new(uint64(s.Own.Term)), Vote: new(uint64(s.Vote)), Commit: new(uint64(s.Commit))}
+	return hard, confState(s.State.Desc), nil
 }
 
 func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
-	if ranges.Index(lo) <= s.log.Truncated() {
+	if ranges.Index(lo) <= s.Log.Truncated() {
 		return nil, raft.ErrCompacted
 	}
 	// Outside Ready, a leader reads entries only to send them.
 	if r := (*Replica)(s); r.lead != nil && !r.raft.InReady() {
-		if ranges.Index(lo) <= r.log.Lost() && r.raft.IsLeader() {
+		if ranges.Index(lo) <= r.Log.Lost() && r.raft.IsLeader() {
 			return nil, raft.ErrCompacted // As they soon will be. See DropLost.
 		}
-		if fetch := r.log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.IsLeader() {
+		if fetch := r.Log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.IsLeader() {
 			return r.toSend(fetch)
 		}
 	}
-	entries, err := s.log.Entries(ranges.Index(lo), ranges.Index(hi), maxBytes)
+	entries, err := s.Log.Entries(ranges.Index(lo), ranges.Index(hi), maxBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err) // Raft panics with it.
 	}
@@ -56,18 +57,18 @@ func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) 
 }
 
 func (s *raftStorage) Term(i uint64) (uint64, error) {
-	term, ok := s.log.Term(ranges.Index(i))
+	term, ok := s.Log.Term(ranges.Index(i))
 	switch {
 	case ok:
 		return uint64(term), nil
-	case ranges.Index(i) < s.log.Truncated():
+	case ranges.Index(i) < s.Log.Truncated():
 		return 0, raft.ErrCompacted
 	}
 	return 0, raft.ErrUnavailable
 }
 
-func (s *raftStorage) FirstIndex() (uint64, error) { return uint64(s.log.Truncated()) + 1, nil }
-func (s *raftStorage) LastIndex() (uint64, error)  { return uint64(s.log.Last()), nil }
+func (s *raftStorage) FirstIndex() (uint64, error) { return uint64(s.Log.Truncated()) + 1, nil }
+func (s *raftStorage) LastIndex() (uint64, error)  { return uint64(s.Log.Last()), nil }
 
 // Snapshot never has one: snapshots bypass Raft. See snapshot.go.
 func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
@@ -99,7 +100,7 @@ func confState(d *ranges.Descriptor) *raftpb.ConfState {
 }
 
 // confChange is one step of a move, in Raft's terms.
-func confChange(step ranges.Step, move ranges.Move) *raftpb.ConfChangeV2 {
+func confChange(step ranges.Step, m ranges.Move) *raftpb.ConfChangeV2 {
 	cc := &raftpb.ConfChangeV2{}
 	change := func(kind raftpb.ConfChangeType, id ranges.ReplicaID) {
 		if id != 0 {
@@ -108,17 +109,17 @@ func confChange(step ranges.Step, move ranges.Move) *raftpb.ConfChangeV2 {
 	}
 	switch step {
 	case ranges.AddLearner:
-		change(raftpb.ConfChangeAddLearnerNode, move.Target)
+		change(raftpb.ConfChangeAddLearnerNode, m.Target)
 	case ranges.EnterJoint:
 		// Explicit, since Raft's own exit waits for a write that may never come.
 		cc.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-		change(raftpb.ConfChangeAddNode, move.Target)
-		change(raftpb.ConfChangeAddLearnerNode, move.Source)
+		change(raftpb.ConfChangeAddNode, m.Target)
+		change(raftpb.ConfChangeAddLearnerNode, m.Source)
 	case ranges.LeaveJoint:
 	case ranges.RemoveSource:
-		change(raftpb.ConfChangeRemoveNode, move.Source)
+		change(raftpb.ConfChangeRemoveNode, m.Source)
 	case ranges.Abandon:
-		change(raftpb.ConfChangeRemoveNode, move.Target)
+		change(raftpb.ConfChangeRemoveNode, m.Target)
 	default:
 		panic(fmt.Sprintf("no change for step %d", step))
 	}

@@ -14,5 +14,15 @@ type Status struct {
 
 // Status returns the replica's status, and changes nothing.
 func (r *Replica) Status() Status {
-	return Status{ID: r.id, Desc: r.state.Desc, Term: r.term, Commit: r.commit, Applied: r.state.Applied, Hold: r.hold, InDoubt: r.inDoubt()}
+	return Status{ID: r.Self, Desc: r.State.Desc, Term: r.Term, Commit: r.Commit, Applied: r.State.Applied, Hold: r.hold, InDoubt: r.inDoubt()}
+}
+
+// Report returns what the replica knows of its range. Only a leader knows rates.
+func (r *Replica) Report() ranges.Report {
+	report := ranges.Report{Route: r.Route(), Bytes: r.State.Size.Credible()}
+	if l := r.lead; l != nil {
+		report.WritesPerS, report.ReadsPerS, report.Stuck = l.meter.WritesPerS(), l.meter.ReadsPerS(), l.move.Stuck()
+		report.Commits, report.Voters = l.health.Commits(), l.health.Verdicts()
+	}
+	return report
 }

@@ -14,10 +14,14 @@ type timer struct {
 	alarm     clock.Time // When the host will next call Ring.
 }
 
-// Wake has Advance called soon.
-func (r *Replica) Wake() { r.schedule() }
+// alarm is a replica's view.Timer.
+type alarm Replica
 
-func (r *Replica) schedule() {
+func (a *alarm) Now() clock.Time       { return a.env.Now() }
+func (a *alarm) Due(t clock.Time) bool { return (*Replica)(a).due(t) }
+
+// Wake has Advance called soon.
+func (r *Replica) Wake() {
 	if !r.timer.scheduled {
 		r.timer.scheduled = true
 		r.env.Schedule(r)
@@ -51,7 +55,7 @@ func (r *Replica) Ring() {
 	}
 	t.alarm = clock.Never
 	if t.deadline <= now {
-		r.schedule()
+		r.Wake()
 	} else {
 		r.setAlarm()
 	}

@@ -44,7 +44,7 @@ func (d *durability) through(durable engine.Seq) ranges.Index {
 // and a restarted node do without one. Only force, when the node's log has reached
 // its limit, overrides it.
 func (r *Replica) TruncateThrough(force bool) (through ranges.Index, wantsFlush bool) {
-	unneeded := r.state.Applied
+	unneeded := r.State.Applied
 	if (!force || mutant.On("log-pinned-for-ever")) && !mutant.On("truncate-under-learner") {
 		unneeded = min(unneeded, r.hold)
 	}

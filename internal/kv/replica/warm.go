@@ -19,42 +19,31 @@ type warmth struct {
 }
 
 // warmUp has storage cache the range, once in the replica's life. Any goroutine may call it.
-func (r *Replica) warmUp(space engine.Space, span ranges.Span) {
+func (r *Reader) warmUp(space engine.Space, span ranges.Span) {
 	if !r.warmth.begun.Swap(true) {
 		r.env.Engine.Warm(space, span, func() {
 			r.warmth.done.Store(true)
-			r.env.Touched(r)
+			r.env.Touched(r.owner)
 		})
 	}
 }
 
 // CameWarm says that the range was cached as its snapshot arrived.
-func (r *Replica) CameWarm() {
+func (r *Reader) CameWarm() {
 	r.warmth.begun.Store(true)
 	r.warmth.done.Store(true)
 }
 
 // prepareToLead starts to cache the range, because the leader has chosen this replica as its successor.
 func (r *Replica) prepareToLead() {
-	r.owesWarmth = !r.warmth.done.Load()
-	r.warmUp(r.state.Home.Space, r.state.Desc.Span)
+	r.owesWarmth = !r.reader.warmth.done.Load()
+	r.reader.warmUp(r.State.Home.Space, r.State.Desc.Span)
 }
 
 // reportWarmth tells a leader that waits for it that the range is cached.
 func (r *Replica) reportWarmth() {
-	if r.owesWarmth && r.warmth.done.Load() {
+	if r.owesWarmth && r.reader.warmth.done.Load() {
 		r.owesWarmth = false
 		r.checkLeader()
 	}
-}
-
-// awaitsWarmth reports whether f is the successor, and is worth waiting for until it is warm.
-func (r *Replica) awaitsWarmth(f *follower) bool {
-	l := r.lead
-	if l.transfer.phase != preparing || l.transfer.to != f.id || f.warm {
-		return false
-	}
-	isRead := l.meter.now.readsPerS > 0 || r.traffic.reads.Load() > 0
-	hurried := r.env.Hurried || r.state.Desc.Joint() || r.full(nil) || r.env.Peers.Abstains(r.env.Now())
-	return isRead && !hurried
 }

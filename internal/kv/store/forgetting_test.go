@@ -22,7 +22,7 @@ func TestAnIdleRangeDeletesTheRecordsOfAllItsForgottenSessions(t *testing.T) {
 		}
 		l.run(w.Store, 5*time.Millisecond)
 	}
-	for end := l.now.Add(5 * time.Minute); w.node.SessionBytes.Load() > 0 && l.now < end; {
+	for end := l.now.Add(5 * time.Minute); w.node.Sessions.Bytes.Load() > 0 && l.now < end; {
 		l.run(w.Store, time.Millisecond)
 	}
 	if left := records() - before; left == 0 {

@@ -229,7 +229,7 @@ func TestTheQuestionsOfTheLastReleaseAreAnswered(t *testing.T) {
 	if got := ask(s, 2, wire.Sum{Term: 3, Through: 3}); got.After != 1 || got.Checksum != want {
 		t.Errorf("the leader answers %+v, and not the checksum %d", got, want)
 	}
-	state := s.store.replicas[ranges.FirstRange].State()
+	state := s.store.replicas[ranges.FirstRange].State
 	state.Desc = &ranges.Descriptor{ID: ranges.FirstRange, Replicas: state.Desc.Replicas, NextReplica: 3} // Replica 2 has come and gone.
 	if got := ask(s, 2, wire.Sum{}); got.Through != state.Applied || got.Openings == "" {
 		t.Errorf("a removed replica is told %+v", got)

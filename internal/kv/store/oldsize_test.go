@@ -17,12 +17,12 @@ func TestAnUpgradeMeasuresARangeThatWasTakenToBeEmpty(t *testing.T) {
 	r := s.replicas[ranges.FirstRange]
 	var batch engine.Batch
 	for key := range byte(200) {
-		batch.Add(engine.PutData, r.State().Home, []byte{key}, []byte("v"))
+		batch.Add(engine.PutData, r.State.Home, []byte{key}, []byte("v"))
 	}
 	l.Write(&batch)
 	s.Configure(Settings{ClusterVersion: version.V0_2})
 	l.run(s, 2*time.Second)
-	if size := r.Size(); size.Keys() != 200 || size.Bytes() != 400 {
+	if size := r.State.Size; size.Keys() != 200 || size.Bytes() != 400 {
 		t.Errorf("the range is said to have %d keys and %d bytes", size.Keys(), size.Bytes())
 	}
 }

@@ -113,7 +113,7 @@ func (s *Store) retireRemoved() {
 		s.stop(r)
 		s.writeTombstone(r.Range(), r.ID())
 		if !mutant.On("data-left-behind") {
-			s.supersede(r.State(), proof)
+			s.supersede(r.State, proof)
 		}
 		s.env.Notify(r.Event(replica.Removed))
 		return true

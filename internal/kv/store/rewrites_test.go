@@ -93,7 +93,7 @@ func TestAFloodOfSessionsThatKeepValuesIsTakenAndStaysWithinMemory(t *testing.T)
 		for range writes {
 			l.run(w.Store, time.Millisecond)
 			l.writeInTurn(w, req)
-			most = max(most, w.node.SessionBytes.Load())
+			most = max(most, w.node.Sessions.Bytes.Load())
 		}
 		l.run(w.Store, 100*time.Millisecond)
 		if w.answers[wire.OK] != 1+writes || most <= limit || most > 2*limit {
@@ -128,7 +128,7 @@ func TestNewSessionsOfPlainWritesStayWithinMemory(t *testing.T) {
 			l.writeInTurn(w, wire.Request{Op: wire.Put, Value: []byte("v")})
 		}
 		l.run(w.Store, 100*time.Millisecond)
-		if kept := w.node.SessionBytes.Load(); kept > memory/4 {
+		if kept := w.node.Sessions.Bytes.Load(); kept > memory/4 {
 			t.Fatalf("the sessions alone take %d bytes, on a node of %d", kept, memory)
 		}
 	}
@@ -209,7 +209,7 @@ func TestSessionsKeepLongValuesOnlyWithinTheirLimit(t *testing.T) {
 		}
 	}
 	l.run(w.Store, 50*time.Millisecond)
-	if kept := w.node.SessionBytes.Load(); kept < wire.MaxValueBytes || kept > limit {
+	if kept := w.node.Sessions.Bytes.Load(); kept < wire.MaxValueBytes || kept > limit {
 		t.Errorf("the sessions take %d bytes", kept)
 	}
 }

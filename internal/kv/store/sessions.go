@@ -31,21 +31,21 @@ const (
 // The declaration stands until the sessions are down to half the budget, because each new one
 // wakes every leader that shares a range with this node.
 func (s *Store) watchSessions() {
-	switch used := s.node.SessionBytes.Load(); {
+	switch used := s.node.Sessions.Bytes.Load(); {
 	case s.sessionBudget == 0:
 	case used <= s.sessionBudget/2:
-		s.node.OverSessionBudget = false
-	case used > s.sessionBudget && !s.node.OverSessionBudget:
-		s.node.OverSessionBudget = true
+		s.node.Sessions.Over = false
+	case used > s.sessionBudget && !s.node.Sessions.Over:
+		s.node.Sessions.Over = true
 		s.each((*replica.Replica).Wake)
 	}
-	s.pacer.gap.Store(int64(max(s.node.SessionGap(), s.node.Peers.SessionGap())))
+	s.pacer.gap.Store(int64(max(s.node.Sessions.Gap(), s.node.Peers.SessionGap())))
 }
 
 // A sessionPacer spaces out new sessions while this node, or one that shares a range with it, is far over its budget.
 // Nothing can be forgotten within 6 s, so only their rate bounds them then.
 type sessionPacer struct {
-	gap atomic.Int64 // See replica.Shared.SessionGap.
+	gap atomic.Int64 // See sessions.Budget.Gap.
 
 	mu    sync.Mutex
 	turns [wire.Queues]clock.Time // The last that was given in each queue.

@@ -49,7 +49,7 @@ func TestARangeRestsLessAfterASweepIfManyKeysExpire(t *testing.T) {
 			l.run(w.Store, time.Second) // That one is swept.
 			l.putKeys(w, c.after, 1, life)
 			l.run(w.Store, life+2*time.Second)
-			stored, space := 0, w.replicas[ranges.FirstRange].State().Home.Space
+			stored, space := 0, w.replicas[ranges.FirstRange].State.Home.Space
 			l.must(l.Measure(space, ranges.Span{}, func([]byte, int) bool { stored++; return true }))
 			if stored != c.want || len(w.answers) != 1 {
 				t.Errorf("%d keys are stored, not %d; the answers were %v", stored, c.want, w.answers)

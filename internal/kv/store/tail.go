@@ -157,7 +157,7 @@ func (s *Store) awaitsFlush(r *replica.Replica, later *ranges.Descriptor) bool {
 // keepTailOf is keepTail for a running replica.
 func (s *Store) keepTailOf(r *replica.Replica, later *ranges.Descriptor, through ranges.Index) {
 	durable, _ := r.TruncateThrough(true)
-	s.keepTail(r.State(), later, durable, through)
+	s.keepTail(r.State, later, durable, through)
 }
 
 // dropTails empties those of a range's tails that extend no leftover. If damage has taken the range's later data, such a leftover
@@ -346,7 +346,7 @@ func (s *Store) startBorn(l *leftover) {
 	l.born, l.splitting = nil, false
 	for _, part := range born {
 		s.addSplitPart(part, 0, replica.Unled, aging.Receipt{})
-		if r := s.replicas[part.Desc.ID]; r != nil && r.State() == part {
+		if r := s.replicas[part.Desc.ID]; r != nil && r.State == part {
 			s.env.Notify(r.Event(replica.Installed))
 		}
 	}

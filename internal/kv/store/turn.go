@@ -50,8 +50,8 @@ func (s *Store) Turn() clock.Time {
 	s.env.Narrow(s.node.Peers.Narrow(now), s.node.Peers.Troubled())
 	s.flushOutbox()
 	own := wire.Heartbeat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
-	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.OverSessionBudget, s.node.Resigning
-	own.SessionGap = wire.GapOf(s.node.SessionGap())
+	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.Sessions.Over, s.node.Resigning
+	own.SessionGap = wire.GapOf(s.node.Sessions.Gap())
 	next = min(next, s.node.Peers.Tick(now, own, s.sendHeartbeat))
 	next = min(next, s.node.Peers.Probe(now, uint64(s.disk.shown), s.sendProbe), s.answerProbes(now))
 	for _, sh := range s.shards {

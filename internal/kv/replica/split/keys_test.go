@@ -1,11 +1,11 @@
-package replica
+package split
 
 import (
 	"strings"
 	"testing"
 )
 
-func TestSplitKeyFinder(t *testing.T) {
+func TestKeyFinder(t *testing.T) {
 	for _, c := range []struct {
 		name  string
 		sizes []int64 // Of the keys a, b, c and so on, in a range whose limit is 100.
@@ -16,7 +16,7 @@ func TestSplitKeyFinder(t *testing.T) {
 		{"the only split is kept, however small its remainder", []int64{95, 10}, "b"},
 		{"one large key cannot be divided", []int64{200}, ""},
 	} {
-		finder := splitKeyFinder{limit: 100}
+		finder := keyFinder{limit: 100}
 		for i, size := range c.sizes {
 			finder.add([]byte{byte('a' + i)}, size)
 		}

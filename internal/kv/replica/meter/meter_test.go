@@ -1,4 +1,4 @@
-package replica
+package meter
 
 import (
 	"testing"
@@ -20,15 +20,15 @@ func TestMeter(t *testing.T) {
 		{"the next period replaces that guess", []int64{90, -3, 84}, 84, false},
 		{"a range without requests goes idle", []int64{1, 0, 0, 0, 0, 0, 0}, 0, true},
 	} {
-		var m meter
+		var m Meter
 		now := clock.Time(1)
 		for i, perS := range c.writesPerS {
 			if perS < 0 {
-				m.divide(now, int(-perS))
+				m.Divide(now, int(-perS))
 				continue
 			}
-			m.writes = perS * int64(meterPeriod.Seconds())
-			m.wake(now, new(traffic))
+			m.writes = perS * int64(Period.Seconds())
+			m.wake(now, new(Traffic))
 			now = m.periodEnd()
 			m.endPeriod(now, 0)
 			if i == 0 {
@@ -44,12 +44,12 @@ func TestMeter(t *testing.T) {
 // A job that sweeps the keys is in each range for a moment. What is reported of it must add up to what it did.
 func TestAMeterCountsABurstOnce(t *testing.T) {
 	const burst = 50_000
-	now := clock.Time(meterPeriod)
-	m, reported := meter{since: now, writes: burst}, 0.0
+	now := clock.Time(Period)
+	m, reported := Meter{since: now, writes: burst}, 0.0
 	for !m.idle() {
-		now = now.Add(meterPeriod)
+		now = now.Add(Period)
 		m.endPeriod(now, 0)
-		reported += m.now.writesPerS * meterPeriod.Seconds()
+		reported += m.now.writesPerS * Period.Seconds()
 	}
 	if reported != burst {
 		t.Errorf("%d writes were reported as %.0f", burst, reported)

@@ -1,4 +1,6 @@
-package replica
+// Package meter measures a range's rates of reads and writes, and samples its keys while it is busy.
+// It promises that a burst is counted once, and that an idle range sets no alarm.
+package meter
 
 import (
 	"math"
@@ -8,16 +10,13 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/loadsplit"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
 const (
-	meterPeriod = 2 * time.Second
-
-	// A range that stays this busy splits, if a key can be found that divides its traffic.
-	busyPerS = 2500
+	Period = 2 * time.Second
 
 	// A rate that changes by this factor from one period to the next has made a step, unless it is
 	// so low that chance could explain that.
@@ -25,13 +24,13 @@ const (
 	leastStepPerS = 10
 )
 
-// A meter turns a leader's counts of requests into rates, one period at a time. It
+// A Meter turns a leader's counts of requests into rates, one period at a time. It
 // runs only while there are requests or its rates are above zero, so an idle range sets no alarm.
 //
-// Invariant: a period lasts at least meterPeriod, so that a burst is never taken for a rate. endPeriod checks it.
-type meter struct {
+// Invariant: a period lasts at least Period, so that a burst is never taken for a rate. endPeriod checks it.
+type Meter struct {
 	since         clock.Time // When the period began. Zero while the range is idle.
-	writes        int64      // In this period. Reads are counted in traffic.
+	writes        int64      // In this period. Reads are counted in Traffic.
 	now, reported load
 
 	guessed bool // now is a guess, which the next period replaces.
@@ -40,19 +39,19 @@ type meter struct {
 type load struct{ writesPerS, readsPerS, bytes float64 }
 
 // wake starts a period if the range was idle and has had a request since.
-func (m *meter) wake(now clock.Time, traffic *traffic) {
+func (m *Meter) wake(now clock.Time, traffic *Traffic) {
 	if m.idle() && (m.writes != 0 || traffic.reads.Load() != 0) {
 		m.since = now
 	}
 }
 
-func (m *meter) idle() bool { return m.since == 0 }
+func (m *Meter) idle() bool { return m.since == 0 }
 
-func (m *meter) periodEnd() clock.Time { return m.since.Add(meterPeriod) }
+func (m *Meter) periodEnd() clock.Time { return m.since.Add(Period) }
 
 // endPeriod updates the rates, and starts the next period unless they have fallen
 // to zero. It returns the rate of all requests in the period that has ended.
-func (m *meter) endPeriod(now clock.Time, reads int64) (perS float64) {
+func (m *Meter) endPeriod(now clock.Time, reads int64) (perS float64) {
 	if now < m.periodEnd() {
 		panic("a meter's period is ended early")
 	}
@@ -82,15 +81,15 @@ func smooth(old, latest float64) float64 {
 }
 
 // changed reports whether the rates or the range's size differ by more than noise from what was last reported.
-func (m *meter) changed() bool {
+func (m *Meter) changed() bool {
 	rateMoved := func(a, b float64) bool { return math.Abs(a-b) > 1+b/4 || (a == 0) != (b == 0) }
 	return rateMoved(m.now.writesPerS, m.reported.writesPerS) || rateMoved(m.now.readsPerS, m.reported.readsPerS) ||
 		math.Abs(m.now.bytes-m.reported.bytes) > m.reported.bytes/100
 }
 
-// divide starts the period again after a split. Until the period ends it guesses that the parts
+// Divide starts the period again after a split. Until the period ends it guesses that the parts
 // are equally busy, although the left part of a time-ordered range has no traffic at all.
-func (m *meter) divide(now clock.Time, parts int) {
+func (m *Meter) Divide(now clock.Time, parts int) {
 	m.now.writesPerS /= float64(parts)
 	m.now.readsPerS /= float64(parts)
 	m.guessed, m.writes = true, 0
@@ -99,8 +98,39 @@ func (m *meter) divide(now clock.Time, parts int) {
 	}
 }
 
-// traffic counts reads and samples the keys of requests. Any goroutine may use it.
-type traffic struct {
+// CountWrites takes those that the leader has proposed.
+func (m *Meter) CountWrites(n int) { m.writes += int64(n) }
+
+// WritesPerS returns the smoothed rate of writes, and ReadsPerS that of reads.
+func (m *Meter) WritesPerS() float64 { return m.now.writesPerS }
+func (m *Meter) ReadsPerS() float64  { return m.now.readsPerS }
+
+// Advance ends the period if that is due, and returns the rate of all requests in it.
+func (m *Meter) Advance(timer view.Timer, traffic *Traffic) (perS float64, ended bool) {
+	now := timer.Now()
+	m.wake(now, traffic)
+	if m.idle() || !timer.Due(m.periodEnd()) {
+		return 0, false
+	}
+	perS = m.endPeriod(now, traffic.reads.Swap(0))
+	if !m.idle() {
+		timer.Due(m.periodEnd())
+	}
+	return perS, true
+}
+
+// Report takes the range's size, and reports whether the planner should hear of the load. It need not hear of noise.
+func (m *Meter) Report(bytes int64) bool {
+	m.now.bytes = float64(bytes)
+	if !m.changed() {
+		return false
+	}
+	m.reported = m.now
+	return true
+}
+
+// Traffic counts reads and samples the keys of requests. Any goroutine may use it.
+type Traffic struct {
 	reads  atomic.Int64
 	sample atomic.Pointer[sample] // Nil unless the range is busy.
 }
@@ -113,7 +143,8 @@ type sample struct {
 	keys  []string
 }
 
-func (t *traffic) offer(key []byte) {
+// Offer takes the key of a request, which may go into the sample.
+func (t *Traffic) Offer(key []byte) {
 	if s := t.sample.Load(); s != nil && s.seen.Add(1)%s.every == 0 {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -124,9 +155,9 @@ func (t *traffic) offer(key []byte) {
 	}
 }
 
-// resample starts a sample for a period with perS requests a second. It returns the keys of the last sample, if there was one.
-func (t *traffic) resample(perS float64) (keys []string, sampled bool) {
-	s := t.sample.Swap(&sample{every: int64(perS * meterPeriod.Seconds() / loadsplit.SampleKeys)})
+// Resample starts a sample for a period with perS requests a second. It returns the keys of the last sample, if there was one.
+func (t *Traffic) Resample(perS float64) (keys []string, sampled bool) {
+	s := t.sample.Swap(&sample{every: int64(perS * Period.Seconds() / loadsplit.SampleKeys)})
 	if s == nil {
 		return nil, false
 	}
@@ -135,63 +166,21 @@ func (t *traffic) resample(perS float64) (keys []string, sampled bool) {
 	return slices.Clone(s.keys), true // A reader may still be about to add one.
 }
 
-func (t *traffic) stopSampling() { t.sample.Store(nil) }
+// StopSampling drops the sample.
+func (t *Traffic) StopSampling() { t.sample.Store(nil) }
 
-func (r *Replica) countRead(key []byte) {
-	if r.traffic.reads.Add(1) == 1 {
-		r.env.Touched(r)
-	}
-	r.traffic.offer(key)
+// CountRead takes a read, and reports whether it is the first of its period.
+func (t *Traffic) CountRead(key []byte) (first bool) {
+	first = t.reads.Add(1) == 1
+	t.Offer(key)
+	return first
 }
 
-// Report returns what the replica knows of its range. Only a leader knows rates.
-func (r *Replica) Report() ranges.Report {
-	report := ranges.Report{Route: r.Route(), Bytes: r.state.Size.Credible()}
-	if l := r.lead; l != nil {
-		report.WritesPerS, report.ReadsPerS, report.Stuck = l.meter.now.writesPerS, l.meter.now.readsPerS, l.move.stuck
-		report.Commits, report.Voters = l.commits, r.verdicts()
-	}
-	return report
-}
+// HasReads reports whether this period has had a read.
+func (t *Traffic) HasReads() bool { return t.reads.Load() > 0 }
 
-func (r *Replica) driveMeter() {
-	r.watchSize()
-	m, now := &r.lead.meter, r.env.Now()
-	m.wake(now, &r.traffic)
-	if m.idle() || !r.due(m.periodEnd()) {
-		return
-	}
-	perS := m.endPeriod(now, r.traffic.reads.Swap(0))
-	if !m.idle() {
-		r.due(m.periodEnd())
-	}
-	r.reportLoad()
-	r.watchLoad(perS)
-}
-
-// reportLoad tells the planner only of changes that are more than noise.
-func (r *Replica) reportLoad() {
-	m := &r.lead.meter
-	m.now.bytes = float64(r.state.Size.Credible())
-	if m.changed() {
-		m.reported = m.now
-		r.env.Metered(r)
-	}
-}
-
-// watchLoad samples the keys of a busy range, and splits it if that would divide its traffic.
-func (r *Replica) watchLoad(perS float64) {
-	l := r.lead
-	if perS < busyPerS || !r.env.Settings.SplitByLoad || !r.splitsItself() {
-		l.loadSplit = loadsplit.Finder{}
-		r.traffic.stopSampling()
-		return
-	}
-	keys, sampled := r.traffic.resample(perS)
-	if !sampled {
-		return
-	}
-	if key, found := l.loadSplit.Observe(keys); found {
-		_ = r.requestSplit(&splitRequest{keys: []string{key}, reason: "load"}) // If not now, after the next trial.
-	}
+// Reset forgets this period's reads, and the sample.
+func (t *Traffic) Reset() {
+	t.reads.Store(0)
+	t.StopSampling()
 }

@@ -1,12 +1,14 @@
-package replica
+package expiry
 
 import (
+	"iter"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -44,8 +46,12 @@ type sweep struct {
 	written map[string]struct{}
 }
 
-// A piece is what one step of a sweep has read.
-type piece struct {
+// A Piece is one step of a sweep, and what it has read.
+type Piece struct {
+	Span    ranges.Span // What is left to read.
+	of      *sweep
+	decoder statemachine.Decoder
+
 	expired   []string
 	left      statemachine.Expiring // Of the keys that have not expired.
 	keptBytes int64
@@ -78,28 +84,27 @@ func (d *dues) passed(n int64) (at time.Duration, found bool) {
 }
 
 // restEnd returns the time before which no sweep of keys that are due begins.
-func (r *Replica) restEnd() clock.Time {
-	l := r.lead
-	if l.dues != nil {
-		if at, found := l.dues.passed(max(r.state.Size.Keys()/expiredShare, fewExpired)); found {
-			return min(max(l.origin.when(at), l.earlySweep), l.nextSweep)
+func (k *Keeper) restEnd() clock.Time {
+	if k.dues != nil {
+		if at, found := k.dues.passed(max(k.State.Size.Keys()/expiredShare, fewExpired)); found {
+			return min(max(k.origin.when(at), k.earlySweep), k.nextSweep)
 		}
 	}
-	return l.nextSweep
+	return k.nextSweep
 }
 
-func (r *Replica) startSweep() {
-	if l := r.lead; l.sweep == nil && r.maySweep() {
-		span := r.state.Desc.Span
-		l.sweep = &sweep{span: span, next: span.Start}
-		l.dues = &dues{from: l.origin.estimate(r.env.Now())}
-		r.env.WantSweep(r)
+func (k *Keeper) startSweep() {
+	if k.sweep == nil && k.maySweep() {
+		span := k.State.Desc.Span
+		k.sweep = &sweep{span: span, next: span.Start}
+		k.dues = &dues{from: k.origin.Estimate(k.Now())}
+		k.host.WantSweep()
 	}
 }
 
 // maySweep reports whether the leader knows all that its unapplied entries will do to the data.
-func (r *Replica) maySweep() bool {
-	return r.lead.split == nil && (r.lead.givenUp <= r.state.Applied || mutant.On("sweep-misses-write-given-up"))
+func (k *Keeper) maySweep() bool {
+	return !k.host.Splitting() && (k.host.GivenUp() <= k.State.Applied || mutant.On("sweep-misses-write-given-up"))
 }
 
 // noteWrite tells s of a write whose entry leaves the range's clock at now.
@@ -113,48 +118,33 @@ func (s *sweep) noteWrite(req *wire.Request, now time.Duration) {
 	s.left.AtLeast--
 }
 
-// Sweep returns the work that WantSweep asked for, if it is still wanted, and what to
-// do back on the replica's goroutine.
-func (r *Replica) Sweep() (work func() error, done func(), wanted bool) {
-	l := r.lead
-	if l == nil || l.sweep == nil || l.sweep.written != nil || l.sweepEntry > r.state.Applied {
-		return nil, nil, false // An earlier term asked.
+// BeginPiece returns the piece that WantSweep asked for, or nil if that is no longer wanted. voided says that the sweep has
+// ended with that, so the replica must advance. unapplied is the writes in the log, each with the time of its proposal.
+func (k *Keeper) BeginPiece(unapplied iter.Seq2[*wire.Request, clock.Time]) (p *Piece, voided bool) {
+	s := k.sweep
+	if s == nil || s.written != nil || k.sweepEntry > k.State.Applied {
+		return nil, false // An earlier term asked.
 	}
-	s := l.sweep
-	if !r.maySweep() || s.span != r.state.Desc.Span {
-		l.sweep = nil
-		r.schedule()
-		return nil, nil, false
+	if !k.maySweep() || s.span != k.Desc().Span {
+		k.sweep = nil
+		return nil, true
 	}
 	s.written = map[string]struct{}{}
-	for _, p := range l.proposals {
-		if mutant.On("sweep-misses-write-in-flight") {
-			break
-		}
-		for _, c := range p.calls {
-			s.noteWrite(c.req, l.origin.estimate(p.at))
+	for req, at := range unapplied {
+		if !mutant.On("sweep-misses-write-in-flight") {
+			s.noteWrite(req, k.origin.Estimate(at))
 		}
 	}
-	// The entry that deletes the keys will bring the range's clock this far at least.
-	decoder := r.state.Decoder()
-	decoder.Clock = l.origin.estimate(r.env.Now())
-	db, space, span := r.env.Engine, r.state.Home.Space, ranges.Span{Start: s.next, End: s.span.End}
-	p := piece{dues: dues{from: l.dues.from}}
-	work = func() error { return db.Scan(space, span, p.visitor(decoder)) }
-	done = func() {
-		if r.mayPropose() == nil && r.lead == l && l.split == nil && s.span == r.state.Desc.Span {
-			r.finishPiece(s, &p, decoder.Clock)
-		} else {
-			l.sweep = nil
-		}
-	}
-	return work, done, true
+	p = &Piece{Span: ranges.Span{Start: s.next, End: s.span.End}, of: s, decoder: k.State.Decoder(), dues: dues{from: k.dues.from}}
+	p.decoder.Clock = k.Estimate() // The entry that deletes the keys will bring the range's clock this far at least.
+	return p, false
 }
 
-func (p *piece) visitor(decoder statemachine.Decoder) func(key, stored []byte) bool {
-	read, expiredBytes := 0, 0
+// Visitor returns the function to scan the piece's Span with, on any goroutine.
+func (p *Piece) Visitor() func(key, stored []byte) bool {
+	read, expiredBytes, decoder := 0, 0, p.decoder
 	return func(key, stored []byte) bool {
-		if read >= pieceBytes || len(p.expired) == pieceKeys || expiredBytes >= maxEntryBytes {
+		if read >= pieceBytes || len(p.expired) == pieceKeys || expiredBytes >= view.MaxEntryBytes {
 			p.resume = string(key)
 			return false
 		}
@@ -174,9 +164,14 @@ func (p *piece) visitor(decoder statemachine.Decoder) func(key, stored []byte) b
 	}
 }
 
-// finishPiece proposes the deletes of a piece that was read when the range's clock was at readAt.
-func (r *Replica) finishPiece(s *sweep, p *piece, readAt time.Duration) {
-	l, c := r.lead, statemachine.Swept{Last: p.resume == ""}
+// FinishPiece proposes the deletes of a piece that has been read. If the leader may not propose, it ends the sweep instead.
+func (k *Keeper) FinishPiece(p *Piece, mayPropose bool) {
+	s, readAt := p.of, p.decoder.Clock
+	if !mayPropose || k.host.Splitting() || s.span != k.Desc().Span {
+		k.sweep = nil
+		return
+	}
+	c := statemachine.Swept{Last: p.resume == ""}
 	for _, key := range p.expired {
 		if _, written := s.written[key]; written && !mutant.On("sweep-deletes-rewritten-key") {
 			s.left.Add(readAt) // The write may have changed nothing, so the next sweep looks again.
@@ -189,40 +184,37 @@ func (r *Replica) finishPiece(s *sweep, p *piece, readAt time.Duration) {
 	}
 	s.left.AtLeast += p.left.AtLeast
 	for i, count := range &p.dues.counts {
-		l.dues.counts[i] += count
+		k.dues.counts[i] += count
 	}
 	s.next, s.written, s.keptBytes, s.freed = p.resume, nil, s.keptBytes+p.keptBytes, s.freed || len(c.Keys) > 0
 	if !c.Last && len(c.Keys) == 0 {
-		r.env.WantSweep(r)
+		k.host.WantSweep()
 		return
 	}
 	if c.Last {
 		c.Left = statemachine.Expiring{Due: s.left.Due, AtLeast: max(s.left.AtLeast, 0)}
 	}
-	c.Timing = r.timing(r.env.Now())
-	l.sweepEntry = r.propose(c.Encode())
+	c.Timing = k.Timing(k.Now())
+	k.sweepEntry = k.host.Propose(c.Encode())
 }
 
-func (r *Replica) applySwept(c statemachine.Swept) {
-	r.noteClocked()
-	r.state.Sweep(c, &r.env.batch)
-	r.store(&r.env.batch)
-	l := r.lead
-	if l == nil || l.sweepEntry != r.state.Applied {
-		return
+// Swept follows the applying of a sweep's entry, and reports whether the range is much smaller than the estimate of its size.
+func (k *Keeper) Swept(c statemachine.Swept) (shrunk bool) {
+	if k.sweepEntry != k.State.Applied {
+		return false
 	}
 	if !c.Last {
-		r.env.WantSweep(r)
-		return
+		k.host.WantSweep()
+		return false
 	}
-	s := l.sweep
-	least, more := r.env.Now().Add(minSweepRest), time.Duration(s.keptBytes/(sweepBytesPerS/1000))*time.Millisecond
-	l.sweep, l.earlySweep, l.nextSweep = nil, least.Add(more/expiredShare), least.Add(more)
+	s := k.sweep
+	least, more := k.Now().Add(minSweepRest), time.Duration(s.keptBytes/(sweepBytesPerS/1000))*time.Millisecond
+	k.sweep, k.earlySweep, k.nextSweep = nil, least.Add(more/expiredShare), least.Add(more)
 	if more < time.Second {
-		l.dues = nil // Too little could be cut.
+		k.dues = nil // Too little could be cut.
 	}
 	// The estimate of the size takes no account of how much a delete frees. And a range with long values
 	// passes for steady however many short ones it has lost.
-	size := &r.state.Size
-	l.size.shrunk = l.size.shrunk || s.freed && (size.FarAbove(s.keptBytes) || l.dues != nil && size.Stale())
+	size := &k.State.Size
+	return s.freed && (size.FarAbove(s.keptBytes) || k.dues != nil && size.Stale())
 }

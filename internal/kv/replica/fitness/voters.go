@@ -1,0 +1,228 @@
+// Package fitness judges who is fit for what in a range: which voters keep up, whether the leader still has a quorum,
+// whether it is too slow to go on, who could lead instead, and whose disks have room.
+//
+// It sends nothing and proposes nothing, and no verdict bears on safety: a wrong one costs time, and never an answer.
+// An idle range sets no alarm for it. A leader's Report carries the verdicts to the planner.
+package fitness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
+)
+
+// IgnoredAfter is how long a leader waits for a voter that seems well and acknowledges
+// nothing, before it stops counting that voter toward its majority. With the election that
+// may follow, it must fit in the 5 s within which a range with a majority answers.
+const IgnoredAfter = 2 * time.Second
+
+// Snapshots says whether a snapshot is on its way to a replica, which excuses its silence.
+type Snapshots interface {
+	UnderWay(to ranges.ReplicaID) bool
+}
+
+// A Judge is one leader's measure of its voters, and of its own progress.
+type Judge struct {
+	*view.Leader
+	snapshots Snapshots
+
+	voters   []voter        // One for each follower.
+	progress health.Meter   // How promptly proposed entries are applied.
+	commits  health.Verdict // Whether the range commits, as last reported to the planner.
+
+	electedLate bool       // It needed a late voter when it was elected. See bearsLateness.
+	cutOffAt    clock.Time // When the leader lost its quorum. Zero while it has one.
+	nextDelete  clock.Time // See TakeDeleteTurn.
+}
+
+// A voter is the measure of one follower.
+type voter struct {
+	id            ranges.ReplicaID
+	acks, applies health.Meter
+	sent          ranges.Index   // The last entry that it has been sent since it was last excused, or rejected an append.
+	inFlight      health.Meter   // As acks, but an entry's time begins when it is sent.
+	verdict       health.Verdict // As last reported to the planner.
+	comebacks     uint32         // Peer.Comebacks of the voter's node, when the meters were started.
+	excused       bool           // Its silence had a known cause at the last look.
+}
+
+// NewJudge returns the judge of a leader that has just been elected, and has listed its followers.
+func NewJudge(l *view.Leader, snapshots Snapshots) Judge {
+	j := Judge{Leader: l, snapshots: snapshots, commits: health.Unproven}
+	j.ListVoters()
+	j.electedLate = j.NeedsLateVoter()
+	return j
+}
+
+// ListVoters must follow each change of the leader's followers.
+func (j *Judge) ListVoters() {
+	voters := make([]voter, len(j.Followers))
+	for i := range voters {
+		voters[i] = newVoter(&j.Followers[i])
+		if known := j.voter(&j.Followers[i]); known != nil {
+			voters[i] = *known
+		}
+	}
+	j.voters = voters
+}
+
+func (j *Judge) voter(f *view.Follower) *voter {
+	for i := range j.voters {
+		if j.voters[i].id == f.ID {
+			return &j.voters[i]
+		}
+	}
+	return nil
+}
+
+func newVoter(f *view.Follower) voter {
+	return voter{id: f.ID, verdict: health.Unproven, comebacks: f.Peer.Comebacks()}
+}
+
+// forgetSent stops timing the appends that have been sent so far.
+func (h *voter) forgetSent() { h.sent, h.inFlight = 0, health.Meter{} }
+
+// Proposed follows the proposal of an entry.
+func (j *Judge) Proposed() {
+	now := j.Now()
+	for i := range j.Followers {
+		j.measureAcks(&j.Followers[i], now, health.Limit)
+	}
+	j.measureProgress(now)
+}
+
+// Sent takes the last entry of an append that leaves for f.
+func (j *Judge) Sent(f *view.Follower, last ranges.Index) {
+	h := j.voter(f)
+	h.sent = max(h.sent, last)
+	h.inFlight.Observe(j.Now(), uint64(f.Match), uint64(h.sent), health.Limit)
+}
+
+// Heard follows an answer from f.
+func (j *Judge) Heard(f *view.Follower, rejected bool) {
+	if rejected {
+		j.voter(f).forgetSent() // That append has been answered, and its entries may be the last that f gets.
+	}
+	j.measureAcks(f, j.Now(), health.Limit)
+}
+
+// measureAcks brings the meter of f's acknowledgements up to date. They count only under
+// its node's current epoch: after a restart, a replica may no longer have what it had.
+func (j *Judge) measureAcks(f *view.Follower, now clock.Time, limit time.Duration) {
+	h, acked := j.voter(f), f.Match
+	if f.Epoch < f.Peer.Epoch() {
+		acked = 0
+	}
+	h.acks.Observe(now, uint64(acked), uint64(j.Last), limit)
+	h.inFlight.Observe(now, uint64(f.Match), uint64(h.sent), limit)
+}
+
+func (j *Judge) measureProgress(now clock.Time) {
+	j.progress.Observe(now, uint64(j.State.Applied), uint64(j.Last), health.Limit)
+}
+
+// Stuck reports whether the range has committed nothing for a while, although it should have.
+func (j *Judge) Stuck() bool { return j.progress.Silence(j.Now()) >= IgnoredAfter/2 }
+
+// Commits returns the verdict on whether the range commits.
+func (j *Judge) Commits() health.Verdict { return j.commits }
+
+// Prefetch reads the memory that a write will need. See replica.Prefetch.
+func (j *Judge) Prefetch() uint64 {
+	sum := uint64(j.commits)
+	for i := range j.voters {
+		sum += uint64(j.voters[i].id) + uint64(j.voters[i].comebacks)
+	}
+	return sum
+}
+
+// Review brings the verdicts up to date. It reports whether any has changed, and whether a voter that was Unproven is OK.
+func (j *Judge) Review() (changed, proved bool) {
+	now := j.Now()
+	for i := range j.Followers {
+		f, h := &j.Followers[i], &j.voters[i]
+		was := h.verdict
+		if member, _ := j.State.Desc.Replica(f.ID); member.Role == ranges.Learner {
+			*h = newVoter(f) // The move watches a learner.
+		} else {
+			j.judgeVoter(f, h, now)
+		}
+		changed = changed || h.verdict != was
+		proved = proved || (was == health.Unproven && h.verdict == health.OK)
+	}
+	j.measureProgress(now)
+	was := j.commits
+	j.commits = health.OK
+	if silence := j.progress.Silence(now); silence >= view.LostAfter && j.Due(now.Add(health.Limit-silence)) {
+		j.commits = health.Silent
+	} else if !j.Serving {
+		j.commits = health.Unproven
+	}
+	return changed || j.commits != was, proved
+}
+
+func (j *Judge) judgeVoter(f *view.Follower, h *voter, now clock.Time) {
+	// Trouble with the voter's node is reported once for the node, and not for each range.
+	troubled, offering := f.Peer.Trouble() != health.OK, j.snapshots.UnderWay(f.ID)
+	if h.excused && j.Ignored() {
+		h.acks.Excuse(now.Add(health.Probation - IgnoredAfter)) // The fault is probably this leader's, and the range has waited already.
+	} else if h.excused {
+		h.acks.Excuse(now)
+	}
+	// A full voter that is sent entries can acknowledge them.
+	h.excused = offering || (troubled && (f.Peer.Trouble() != health.DiskFull || j.Spare(f)))
+	if h.excused {
+		h.forgetSent()
+	}
+	if troubled {
+		return
+	}
+	limit := health.Limit
+	if h.verdict == health.Unproven && j.Range() == ranges.SystemRange && !mutant.On("system-voter-judged-late") {
+		// The planner changes with this leader, and may do so again soon. The verdict
+		// must come sooner than that, so the voter gets only one repeat of its first append.
+		limit = 2 * view.LostAfter
+	}
+	if comebacks := f.Peer.Comebacks(); comebacks != h.comebacks {
+		*h, limit = voter{id: h.id, verdict: h.verdict, comebacks: comebacks, excused: h.excused}, health.Probation
+	}
+	j.measureAcks(f, now, limit)
+	h.applies.Observe(now, uint64(f.Applied), uint64(j.Commit), view.NoticeAfter+health.Limit)
+	if offering {
+		j.Due(h.acks.Due()) // Otherwise the Raft heartbeats to a voter that owes something bring us back.
+	}
+	switch acks, applies := h.acks.Verdict(now), h.applies.Verdict(now); {
+	case acks.Missing() && offering:
+		h.verdict = health.NeedsSnapshot
+	case acks.Missing():
+		h.verdict = acks
+	case applies.Missing():
+		h.verdict = health.Lagging
+	case acks == health.OK && (applies == health.OK || !h.verdict.Missing()):
+		h.verdict = health.OK
+	}
+}
+
+// Verdicts returns the verdicts on those voters that are not OK.
+func (j *Judge) Verdicts() (verdicts ranges.NodeVerdicts) {
+	for i := range j.Followers {
+		f := &j.Followers[i]
+		if member, _ := j.State.Desc.Replica(f.ID); member.Role.InNewSet() && j.voter(f).verdict != health.OK {
+			verdicts = append(verdicts, ranges.NodeVerdict{Node: member.Node, Verdict: j.voter(f).verdict})
+		}
+	}
+	return verdicts
+}
+
+// AwaitsVerdict reports whether some voter on a node that seems well is still Unproven. That ends within health.Limit.
+func (j *Judge) AwaitsVerdict() bool {
+	return slices.ContainsFunc(j.Followers, func(f view.Follower) bool {
+		member, _ := j.State.Desc.Replica(f.ID)
+		return member.Role != ranges.Learner && j.voter(&f).verdict == health.Unproven && f.Peer.Trouble() == health.OK && f.Peer.Answers() && !j.full(&f)
+	})
+}

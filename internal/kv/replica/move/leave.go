@@ -1,0 +1,98 @@
+package move
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
+)
+
+// The entry that leaves a joint configuration lowers what a range needs for a majority, but only for replicas
+// that know it to have committed. If the leader is lost before it has said so, the others would go on waiting
+// for a majority of the old voters. So a follower works it out for itself: the leader syncs that entry before
+// it sends it, and says so. If the two are a quorum, the entry has committed once the follower acknowledges it.
+// See journal/bugs/followers-miss-the-end-of-a-move.md.
+
+// maxUnsent bounds the appends that wait for the leader's sync. Raft sends again what is dropped.
+const maxUnsent = 256
+
+// A departure is a leader's notes on the entry that leaves the joint configuration.
+type departure struct {
+	synced ranges.Index // The last entry of this term that the leader has acknowledged to itself.
+	unsent []*raftpb.Message
+}
+
+// leaving reports whether this leader's log may hold an entry that leaves the joint configuration and has not been
+// applied. It commits with Change, which is of this term. Only a voter of both sets makes a quorum with one other.
+func (m *Mover) leaving(lastChange ranges.Index) bool {
+	return m.Changing() && m.State.Desc.Joint() && lastChange > m.State.Applied && m.Member().Role == ranges.Voter
+}
+
+// HoldsBack keeps an append until the leader has synced Change, and reports whether it must wait.
+// No change of membership is later in the log than lastChange.
+func (m *Mover) HoldsBack(app *raftpb.Message, lastChange ranges.Index) bool {
+	d := &m.departure
+	if d.synced >= m.Change || len(app.Entries) == 0 || !m.leaving(lastChange) || mutant.On("leader-vouches-before-sync") {
+		return false
+	}
+	if len(d.unsent) < maxUnsent {
+		d.unsent = append(d.unsent, app)
+	}
+	return true
+}
+
+// Synced takes the leader's acknowledgement of its own entries, and returns the appends that were held back.
+func (m *Mover) Synced(ack *raftpb.Message) (unsent []*raftpb.Message) {
+	if d := &m.departure; ranges.Term(ack.GetTerm()) == m.Term {
+		unsent, d.unsent, d.synced = d.unsent, nil, ranges.Index(ack.GetIndex())
+	}
+	return unsent
+}
+
+// Vouch returns the entry of which an append may say that the leader has synced it, or zero.
+func (m *Mover) Vouch(app *raftpb.Message, lastChange ranges.Index) ranges.Index {
+	if m.leaving(lastChange) && (m.departure.synced >= m.Change || mutant.On("leader-vouches-before-sync")) && ranges.Term(app.GetTerm()) == m.Term {
+		return m.Change
+	}
+	return 0
+}
+
+// A Vouched is a follower's note of an entry that the leader of its term has synced.
+type Vouched struct {
+	leader       ranges.ReplicaID
+	term         ranges.Term
+	index        ranges.Index
+	acknowledged bool // This replica has synced it too, in that term.
+}
+
+// Hear takes what Mover.Vouch has put into an append.
+func (v *Vouched) Hear(leader ranges.ReplicaID, term ranges.Term, index ranges.Index) {
+	if index != 0 && (term != v.term || index != v.index) {
+		*v = Vouched{leader: leader, term: term, index: index}
+	}
+}
+
+// Acknowledge takes an acknowledgement that is being sent.
+func (v *Vouched) Acknowledge(ack *raftpb.Message) {
+	if !ack.GetReject() && ranges.Term(ack.GetTerm()) == v.term && ranges.Index(ack.GetIndex()) >= v.index {
+		v.acknowledged = v.index != 0
+	}
+}
+
+// InferCommit has a replica that finds no majority conclude what its leader would have from that acknowledgement.
+// It must have applied all that it knows to have committed, or its descriptor could be that of an earlier move.
+func (v *Vouched) InferCommit(o *view.Own) (from ranges.ReplicaID, hint wire.Extra, inferred bool) {
+	d := o.State.Desc
+	if !v.acknowledged || !d.Joint() || (o.State.Applied < o.Commit && !mutant.On("earlier-move-ends-a-later")) {
+		return 0, hint, false
+	}
+	stored := d.Quorum(func(other ranges.Replica) bool {
+		return other.ID == o.Self || other.ID == v.leader || (mutant.On("new-voters-alone-end-a-move") && other.Role == ranges.Outgoing)
+	})
+	if stored && !d.Quorum(func(other ranges.Replica) bool { return other.ID == o.Self || o.Peers.Peer(other.Node).Fit() }) {
+		return v.leader, wire.Extra{Term: v.term, Commit: v.index, CommitTerm: v.term}, true
+	}
+	return 0, hint, false
+}

@@ -1,0 +1,92 @@
+package view
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/liveness"
+)
+
+// How long a leader lets a follower stay silent before it sends a Raft heartbeat.
+const (
+	LostAfter   = 200 * time.Millisecond // It lacks entries: something was lost.
+	NoticeAfter = time.Second            // It lacks only news that the next write would bring.
+)
+
+// MaxEntryBytes ends a batch of writes. The write that crosses it is included.
+const MaxEntryBytes = 256 << 10
+
+// caughtUpBytes is how far behind a replica may be and yet be relied on.
+const caughtUpBytes = 1 << 20
+
+// A Leader is where a replica stands in a term that it leads.
+type Leader struct {
+	*Own
+	Followers []Follower
+
+	Last   ranges.Index // The last entry proposed.
+	Change ranges.Index // The last entry that may change the descriptor.
+	Urgent ranges.Index // The last entry whose commit followers must hear of at once.
+
+	// Serving is set once an entry of this term is applied, and the leader knows that it has every write of its predecessors.
+	Serving bool
+}
+
+// A Follower is what the leader knows of another replica, voter or not.
+type Follower struct {
+	ID   ranges.ReplicaID
+	Peer *liveness.Peer
+
+	Match, Applied, Hold ranges.Index // From its last answer. Match never falls.
+	Epoch                wire.Epoch   // In which it last said that it supports this leader.
+
+	Since   clock.Time // When it last answered, was asked, or began to owe an answer.
+	Probing bool       // The next append matters even if it is empty.
+	Warm    bool       // It has cached the range.
+	Absent  bool       // Its last answer was that it has no data.
+}
+
+// Follower returns nil for the leader itself, and for a replica that is no member.
+func (l *Leader) Follower(id ranges.ReplicaID) *Follower {
+	for i := range l.Followers {
+		if l.Followers[i].ID == id {
+			return &l.Followers[i]
+		}
+	}
+	return nil
+}
+
+// ListFollowers matches the followers to the descriptor.
+func (l *Leader) ListFollowers() {
+	followers := make([]Follower, 0, len(l.Desc().Replicas)-1)
+	for _, other := range l.Desc().Replicas {
+		if known := l.Follower(other.ID); known != nil {
+			followers = append(followers, *known)
+		} else if other.ID != l.Self {
+			followers = append(followers, Follower{ID: other.ID, Peer: l.Peers.Peer(other.Node), Since: l.Now()})
+		}
+	}
+	l.Followers = followers
+}
+
+// Changing reports whether the descriptor may be about to change. Only one change
+// is ever in flight, so each is made from the descriptor that it will apply to.
+func (l *Leader) Changing() bool { return l.State.Applied < l.Change }
+
+// Lag returns the committed bytes that f has yet to store and apply.
+func (l *Leader) Lag(f *Follower) int64 {
+	return l.Log.BytesAfter(min(f.Match, f.Applied)) - l.Log.BytesAfter(l.Commit)
+}
+
+// CaughtUp reports whether f can go on from the log, and lacks little of it.
+func (l *Leader) CaughtUp(f *Follower) bool {
+	return f.Match >= l.Log.Truncated() && l.Lag(f) <= caughtUpBytes
+}
+
+// Dependable reports whether the range could count on a replica for its next write.
+func (l *Leader) Dependable(other ranges.Replica) bool {
+	f := l.Follower(other.ID)
+	return f == nil || (f.Peer.Fit() && f.Epoch == f.Peer.Epoch() && l.CaughtUp(f))
+}

@@ -1,0 +1,113 @@
+// Package view is the plain data that a replica shows to its parts: where it stands, and what it knows of its
+// followers while it leads. The parts only read it, and it has no way back to the replica. So each part owns
+// all the state that it changes, and can be tested with a view that is made by hand: see package viewtest.
+package view
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/liveness"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// Settings are what an operator or the disk may change while a node runs.
+type Settings struct {
+	RangeBytes  int64 // Ranges larger than this split. Zero means never.
+	SplitByLoad bool
+	KeepWhole   []ranges.RangeID // Never split unasked.
+	DiskFull    bool
+	LowReserve  bool // The full disk has used half of its reserve as well.
+
+	LogScrubBytesPerS int64 // The pace at which the log's files are checked. Zero means never.
+
+	Recovered ranges.Recovery // The last recovery that ran to its end.
+
+	// ClusterVersion says which formats a replica may begin to use. It may be behind that of
+	// other nodes, so it must never decide how an entry or a snapshot is read or applied.
+	ClusterVersion version.Version
+}
+
+// A Timer tells the time, and has its replica advance when something is due. No duty has a timer of its own: each
+// asks again whenever the replica advances, so a deadline that is no longer asked for needs no cancelling.
+type Timer interface {
+	// Now may be a little old, but not older than the call into the replica.
+	Now() clock.Time
+	// Due reports whether t has come, and if not, sees that the replica advances when it has.
+	Due(t clock.Time) bool
+}
+
+// Own is where a replica stands. Only Raft and applying change it.
+type Own struct {
+	Self   ranges.ReplicaID
+	Term   ranges.Term
+	Vote   ranges.ReplicaID
+	Commit ranges.Index
+	State  *statemachine.State // What it has applied.
+	Log    *raftlog.Group
+
+	Timer
+	Peers    *liveness.Tracker
+	Settings *Settings
+}
+
+// ID returns the replica's ID.
+func (o *Own) ID() ranges.ReplicaID { return o.Self }
+
+// Range returns the range's ID.
+func (o *Own) Range() ranges.RangeID { return o.State.Desc.ID }
+
+// Desc returns the applied descriptor.
+func (o *Own) Desc() *ranges.Descriptor { return o.State.Desc }
+
+// Applied returns the last entry applied.
+func (o *Own) Applied() ranges.Index { return o.State.Applied }
+
+// Committed returns the last entry known to have committed.
+func (o *Own) Committed() ranges.Index { return o.Commit }
+
+// Member returns the replica as its descriptor lists it.
+func (o *Own) Member() ranges.Replica {
+	self, _ := o.State.Desc.Replica(o.Self)
+	return self
+}
+
+func (o *Own) String() string { return fmt.Sprintf("%v %v/%d", o.Range(), o.Member().Node, o.Self) }
+
+// DiskFull reports whether the replica's own disk is full. The system range ignores that.
+func (o *Own) DiskFull() bool { return o.Settings.DiskFull && o.Range() != ranges.SystemRange }
+
+// Receipt returns the encoded aging.Receipt in this replica's log.
+func (o *Own) Receipt() string {
+	if saved := o.Log.State(); saved.Replica == o.Self {
+		return saved.Receipt
+	}
+	return ""
+}
+
+// HardState returns what the log must keep beside the entries.
+func (o *Own) HardState() raftlog.State {
+	if mutant.On("commit-not-stored") {
+		return raftlog.State{Replica: o.Self, Term: o.Term, Vote: o.Vote}
+	}
+	return raftlog.State{Replica: o.Self, Term: o.Term, Vote: o.Vote, Commit: o.Commit, Receipt: o.Receipt()}
+}
+
+// CommitHint returns what another replica needs to learn how far the log has committed.
+func (o *Own) CommitHint() wire.Extra {
+	term, _ := o.Log.Term(o.Commit)
+	return wire.Extra{Term: o.Term, Commit: o.Commit, CommitTerm: term}
+}
+
+// NewMessage returns a message from the replica in its current term, as Raft would make it.
+func (o *Own) NewMessage(kind raftpb.MessageType, to ranges.ReplicaID) *raftpb.Message {
+	return raftgroup.NewMessage(kind, o.Self, to, o.Term)
+}
