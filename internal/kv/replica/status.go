@@ -14,7 +14,7 @@ type Status struct {
 
 // Status returns the replica's status, and changes nothing.
 func (r *Replica) Status() Status {
-	return Status{ID: r.Self, Desc: r.State.Desc, Term: r.Term, Commit: r.Commit, Applied: r.State.Applied, Hold: r.hold, InDoubt: r.inDoubt()}
+	return Status{ID: r.Self, Desc: r.State.Desc, Term: r.Term, Commit: r.Commit, Applied: r.State.Applied, Hold: r.hold, InDoubt: r.doubt.Active()}
 }
 
 // Report returns what the replica knows of its range. Only a leader knows rates.

@@ -1,5 +1,5 @@
 // Package doubt says what a replica may do while its disk may be an old one, and so may have forgotten votes
-// and entries. It is plain data: the replica passes in what it hears, and asks before it acts.
+// and entries. The replica passes in what it hears, and asks before it acts.
 //
 // Whatever was decided with the replica's help, some other voter took part. So until it has caught up with a leader:
 //   - It helps to elect only a log that is no shorter than that of any other voter, and only in a term that none had reached.

@@ -1,11 +1,11 @@
-package replica
+package fork
 
 import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
 // Only replicas that run 0.2.0 ask what this file answers, and some of them wait until it has. It goes with that version.
@@ -14,10 +14,10 @@ import (
 const summedEntries = 8
 
 // sumForOldPeer fills in the checksum of the entries that s asks about, if any.
-func (r *Replica) sumForOldPeer(s *wire.Sum) error {
-	s.After, s.Checksum = max(s.After, r.Log.Truncated(), r.Log.Lost(), s.Through-min(s.Through, summedEntries)), 0
+func sumForOldPeer(o *view.Own, s *wire.Sum) error {
+	s.After, s.Checksum = max(s.After, o.Log.Truncated(), o.Log.Lost(), s.Through-min(s.Through, summedEntries)), 0
 	for i := s.After; i < s.Through; i++ {
-		entries, err := r.Log.Entries(i+1, i+2, 0)
+		entries, err := o.Log.Entries(i+1, i+2, 0)
 		if err != nil {
 			return err
 		}
@@ -27,8 +27,7 @@ func (r *Replica) sumForOldPeer(s *wire.Sum) error {
 	return nil
 }
 
-// tellRemovedOldPeer answers a KindAskSum of term zero, with which a removed replica asks how the terms began.
-func (r *Replica) tellRemovedOldPeer(to ranges.Replica, asked wire.Sum) {
-	sum := &wire.Sum{After: asked.After, Through: r.State.Applied, Openings: string(r.State.Openings().Append(nil))}
-	r.env.Send(to.Node, wire.Message{Kind: wire.KindSum, Range: r.Range(), From: r.Self, To: to.ID, Sum: sum})
+// AnswerRemoved answers a wire.KindAskSum of term zero, with which a removed replica asks how the terms began.
+func AnswerRemoved(o *view.Own, asked wire.Sum) *wire.Sum {
+	return &wire.Sum{After: asked.After, Through: o.State.Applied, Openings: string(o.State.Openings().Append(nil))}
 }
