@@ -65,16 +65,15 @@ func (o *earlyMessages) take(id ranges.RangeID) []earlyMessage {
 	return waiting
 }
 
-// tickEarlyMessages answers "absent" to the messages whose replica has not appeared in time.
-func (s *Store) tickEarlyMessages(now clock.Time) clock.Time {
-	o := &s.early
+// tick answers "absent" to the messages whose replica has not appeared in time.
+func (o *earlyMessages) tick(now clock.Time, out port) clock.Time {
 	for ; len(o.queue) > 0; o.queue = o.queue[1:] {
 		oldest := o.queue[0]
 		if due := oldest.at.Add(earlyMessageTimeout); due > now {
 			return due + 50*alarmGrain
 		}
 		for _, w := range o.take(oldest.id) {
-			s.send(w.from, wire.Message{Kind: wire.KindAbsent, Range: oldest.id, From: w.msg.To, To: w.msg.From})
+			out.send(w.from, wire.Message{Kind: wire.KindAbsent, Range: oldest.id, From: w.msg.To, To: w.msg.From})
 		}
 	}
 	*o = earlyMessages{}

@@ -10,6 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -22,6 +23,13 @@ import (
 // the number 0 has no entries. Its State.Term is the last recovery for which all is copied, so a restart copies no more.
 // See journal/bugs/full-log-loses-a-write-during-recovery.md.
 type histories struct {
+	node  *replica.Shared
+	env   Env
+	store interface {
+		clock() clock.Time
+		isAside(ranges.RangeID) bool
+	}
+
 	recovery ranges.Recovery // The last that has begun.
 
 	pending map[ranges.RangeID]*pendingLog
@@ -56,53 +64,50 @@ const (
 func (s *Store) BeginRecovery(r ranges.Recovery) {
 	if r > s.histories.recovery {
 		s.histories.recovery = r
-		s.beginHistories(func(id ranges.RangeID) *statemachine.State { state, _ := s.Holding(id); return state })
+		s.histories.begin(func(id ranges.RangeID) *statemachine.State { state, _ := s.Holding(id); return state })
 	}
 }
 
-// loadHistories must precede the opening of the replicas, whose states are given.
-func (s *Store) loadHistories(states map[ranges.RangeID]*statemachine.State) {
-	h := &s.histories
-	for g := s.node.Log.Lookup(historyBit | 1); hasEntries(g); g = s.node.Log.Lookup(g.ID() + 1) {
+// load must precede the opening of the replicas, whose states are given.
+func (h *histories) load(states map[ranges.RangeID]*statemachine.State) {
+	for g := h.node.Log.Lookup(historyBit | 1); hasEntries(g); g = h.node.Log.Lookup(g.ID() + 1) {
 		h.all = append(h.all, g)
 	}
-	if s.copiedFor() >= h.recovery {
+	if h.copiedFor() >= h.recovery {
 		return
 	}
-	s.beginHistories(func(id ranges.RangeID) *statemachine.State { return states[id] })
+	h.begin(func(id ranges.RangeID) *statemachine.State { return states[id] })
 	for _, p := range h.queue {
 		if state := states[p.ID()]; state != nil { // A snapshot may have arrived just before a crash.
-			if self, _ := state.Desc.On(s.node.ID); self.ID != p.State().Replica || !extends(p.Group, state) {
-				s.finishHistory(p.ID())
+			if self, _ := state.Desc.On(h.node.ID); self.ID != p.State().Replica || !extends(p.Group, state) {
+				h.finish(p.ID())
 			}
 		}
 	}
 }
 
-func (s *Store) copiedFor() ranges.Recovery {
-	if g := s.node.Log.Lookup(historyBit); g != nil {
+func (h *histories) copiedFor() ranges.Recovery {
+	if g := h.node.Log.Lookup(historyBit); g != nil {
 		return ranges.Recovery(g.State().Term)
 	}
 	return 0
 }
 
-func (s *Store) noteAllCopied() {
-	h := &s.histories
+func (h *histories) noteAllCopied() {
 	h.pending, h.queue, h.awaited = nil, nil, nil
-	if s.copiedFor() < h.recovery {
-		s.node.Log.Group(historyBit).Reset(raftlog.State{Term: ranges.Term(h.recovery)}, 0, 0)
+	if h.copiedFor() < h.recovery {
+		h.node.Log.Group(historyBit).Reset(raftlog.State{Term: ranges.Term(h.recovery)}, 0, 0)
 	}
 }
 
-// beginHistories makes each log pending. stateOf returns the data that the store has of a range, or nil.
+// begin makes each log pending. stateOf returns the data that the store has of a range, or nil.
 //
 // A replica that lags may have missed a split. If no tail would keep what it has yet to apply, all its log is copied.
-func (s *Store) beginHistories(stateOf func(ranges.RangeID) *statemachine.State) {
-	h := &s.histories
+func (h *histories) begin(stateOf func(ranges.RangeID) *statemachine.State) {
 	h.pending, h.queue, h.awaited = map[ranges.RangeID]*pendingLog{}, nil, nil
-	for g := range s.node.Log.Groups() {
+	for g := range h.node.Log.Groups() {
 		id, copied := RangeOfLog(g)
-		if copied || id == ranges.SystemRange || s.isAside(id) || !hasEntries(g) {
+		if copied || id == ranges.SystemRange || h.store.isAside(id) || !hasEntries(g) {
 			continue
 		}
 		p, state := &pendingLog{Group: g, end: g.Last()}, stateOf(id)
@@ -111,28 +116,27 @@ func (s *Store) beginHistories(stateOf func(ranges.RangeID) *statemachine.State)
 	}
 }
 
-// endHistories empties them, the last first, so that a crash leaves no gap in their numbers.
-func (s *Store) endHistories() {
-	for _, g := range slices.Backward(s.histories.all) {
+// end empties them, the last first, so that a crash leaves no gap in their numbers.
+func (h *histories) end() {
+	for _, g := range slices.Backward(h.all) {
 		g.Reset(raftlog.State{}, 0, 0)
 	}
-	s.histories.all = nil
-	s.noteAllCopied()
+	h.all = nil
+	h.noteAllCopied()
 }
 
-// awaitsHistory reports whether a range's log must be left as it is for now.
-func (s *Store) awaitsHistory(id ranges.RangeID) bool {
-	h := &s.histories
+// awaits reports whether a range's log must be left as it is for now.
+func (h *histories) awaits(id ranges.RangeID) bool {
 	if h.awaited == nil {
 		h.awaited = h.pending[id]
 	}
 	return h.pending[id] != nil
 }
 
-// finishHistory is for a log whose reset cannot wait. It reads the disk on the loop.
-func (s *Store) finishHistory(id ranges.RangeID) {
-	for p := s.histories.pending[id]; p != nil; {
-		lo, hi := s.nextPiece(p)
+// finish is for a log whose reset cannot wait. It reads the disk on the loop.
+func (h *histories) finish(id ranges.RangeID) {
+	for p := h.pending[id]; p != nil; {
+		lo, hi := h.nextPiece(p)
 		if lo == hi {
 			return
 		}
@@ -140,61 +144,60 @@ func (s *Store) finishHistory(id ranges.RangeID) {
 		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {
 			p.end = p.done // The disk does not read.
 		}
-		s.takePiece(p, entries)
+		h.takePiece(p, entries)
 	}
 }
 
-// tickHistories reads one piece of a pending log.
-func (s *Store) tickHistories(now clock.Time) clock.Time {
-	h := &s.histories
+// tick reads one piece of a pending log.
+func (h *histories) tick(now clock.Time) clock.Time {
 	switch {
 	case h.pending == nil || h.reading:
 		return clock.Never
 	case now < h.readAt:
 		return h.readAt
 	}
-	p := s.nextPending()
+	p := h.nextPending()
 	if len(h.pending) == 0 {
-		s.noteAllCopied()
+		h.noteAllCopied()
 		return clock.Never
 	}
 	if p == nil {
 		h.readAt = now.Add(historyRetry)
 		return h.readAt
 	}
-	lo, hi := s.nextPiece(p)
+	lo, hi := h.nextPiece(p)
 	if lo == hi {
 		return now
 	}
-	if p.copying && !s.mayCopy() {
+	if p.copying && !h.mayCopy() {
 		return now // Its search has just ended.
 	}
 	fetch := p.Fetch(lo, hi, historyPieceBytes)
 	if fetch == nil {
 		entries, _ := p.Entries(lo, hi, historyPieceBytes) // They are in memory.
-		s.takePiece(p, entries)
+		h.takePiece(p, entries)
 		return now
 	}
 	h.reading = true
-	s.env.Run(Read, func() error { fetch.Do(); return nil }, func() {
+	h.env.Run(Read, func() error { fetch.Do(); return nil }, func() {
 		h.reading = false
 		if entries, err := p.FinishFetch(fetch); err != nil {
-			h.readAt = s.clock().Add(historyRetry)
+			h.readAt = h.store.clock().Add(historyRetry)
 		} else if h.pending[p.ID()] == p {
-			s.takePiece(p, entries)
+			h.takePiece(p, entries)
 		}
 	})
 	return clock.Never
 }
 
 // mayCopy is false while the log is behind, or has no room to spare. The logs that are to be copied then stay as they are.
-func (s *Store) mayCopy() bool {
-	return !s.node.Settings.LowReserve && s.node.Log.Unsynced() < 4*historyPieceBytes
+func (h *histories) mayCopy() bool {
+	return !h.node.Settings.LowReserve && h.node.Log.Unsynced() < 4*historyPieceBytes
 }
 
 // nextPending returns a log with which the store can go on, or nil.
-func (s *Store) nextPending() *pendingLog {
-	h, mayCopy := &s.histories, s.mayCopy()
+func (h *histories) nextPending() *pendingLog {
+	mayCopy := h.mayCopy()
 	ready := func(p *pendingLog) bool { return p != nil && h.pending[p.ID()] == p && (mayCopy || !p.copying) }
 	if ready(h.awaited) {
 		return h.awaited
@@ -210,10 +213,10 @@ func (s *Store) nextPending() *pendingLog {
 }
 
 // nextPiece returns the entries [lo, hi) to read next. If there are none, p is no longer pending.
-func (s *Store) nextPiece(p *pendingLog) (lo, hi ranges.Index) {
+func (h *histories) nextPiece(p *pendingLog) (lo, hi ranges.Index) {
 	for {
 		p.done, p.end = max(p.done, p.Truncated()), min(p.end, p.Last())
-		if into := s.historyAt(p); into != nil && into.Last() > p.done {
+		if into := h.historyAt(p); into != nil && into.Last() > p.done {
 			p.done = into.Last() // An earlier run has copied these.
 			continue
 		}
@@ -222,7 +225,7 @@ func (s *Store) nextPiece(p *pendingLog) (lo, hi ranges.Index) {
 		i, isLost := slices.BinarySearch(lost, lo)
 		switch {
 		case lo >= hi && p.copying:
-			delete(s.histories.pending, p.ID())
+			delete(h.pending, p.ID())
 			return lo, lo
 		case lo >= hi:
 			p.copying, p.done, p.end = true, 0, p.split
@@ -237,22 +240,21 @@ func (s *Store) nextPiece(p *pendingLog) (lo, hi ranges.Index) {
 }
 
 // takePiece takes some of the entries that nextPiece has named.
-func (s *Store) takePiece(p *pendingLog, entries []*raftpb.Entry) {
+func (h *histories) takePiece(p *pendingLog, entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	h := &s.histories
 	if !p.copying {
 		for _, e := range entries {
 			if _, splits := commandOf(e).(statemachine.Split); splits {
 				p.split = ranges.Index(e.GetIndex())
 			}
 		}
-	} else if into := s.historyAt(p); into != nil && into.BytesAfter(0) < p.historyBytes() {
+	} else if into := h.historyAt(p); into != nil && into.BytesAfter(0) < p.historyBytes() {
 		into.Append(into.State(), entries)
 		into.Evict(into.Last())
 	} else {
-		h.all = append(h.all, s.copyEntries(historyBit|ranges.RangeID(len(h.all)+1), p.Group, entries))
+		h.all = append(h.all, copyEntries(h.node.Log, historyBit|ranges.RangeID(len(h.all)+1), p.Group, entries))
 	}
 	p.done += ranges.Index(len(entries))
 }
@@ -264,8 +266,8 @@ func (p *pendingLog) historyBytes() int64 {
 }
 
 // historyAt returns the longest history that reaches p.done, and agrees with p from there on. It may be nil.
-func (s *Store) historyAt(p *pendingLog) (longest *raftlog.Group) {
-	for _, g := range s.histories.all {
+func (h *histories) historyAt(p *pendingLog) (longest *raftlog.Group) {
+	for _, g := range h.all {
 		if id, _ := RangeOfLog(g); id != p.ID() || p.done < g.Truncated() || p.done > g.Last() {
 			continue
 		}

@@ -1,10 +1,17 @@
 package store
 
 import (
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
+
+// A port is what most of the store's parts have of it: the turn's time, and a way to other nodes.
+type port interface {
+	clock() clock.Time
+	send(to ranges.NodeID, m wire.Message)
+}
 
 // send keeps m in order with its range's other messages.
 func (s *Store) send(to ranges.NodeID, m wire.Message) { s.shardOf(m.Range).node.Send(to, m) }

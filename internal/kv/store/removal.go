@@ -74,7 +74,7 @@ func (s *Store) remove(proof *ranges.Descriptor, id ranges.ReplicaID) {
 	if s.isAside(rangeID) && rangeID != ranges.SystemRange {
 		return // It may be the last copy. Only the system range needs its place for another.
 	}
-	if s.replicas[rangeID] == nil && s.awaitsHistory(rangeID) {
+	if s.replicas[rangeID] == nil && s.histories.awaits(rangeID) {
 		return // It too will be told again.
 	}
 	if r := s.replicas[rangeID]; r == nil {
@@ -105,7 +105,7 @@ func (s *Store) retireRemoved() {
 			return true // A snapshot for a later replica has replaced it.
 		}
 		proof := cmp.Or(s.cleanup.proofs[r.Range()], r.Desc())
-		if !r.Retirable() || s.awaitsFlush(r, proof) || s.awaitsHistory(r.Range()) {
+		if !r.Retirable() || s.awaitsFlush(r, proof) || s.histories.awaits(r.Range()) {
 			return false
 		}
 		delete(s.cleanup.proofs, r.Range())

@@ -92,11 +92,11 @@ func hasEntries(g *raftlog.Group) bool { return g != nil && g.Last() > g.Truncat
 
 // copyEntries replaces the log with the ID to by some of g's entries. Its State names g's range, and
 // the term of g's last entry, by which a recovery weighs it against a log that disagrees.
-func (s *Store) copyEntries(to ranges.RangeID, g *raftlog.Group, entries []*raftpb.Entry) *raftlog.Group {
+func copyEntries(log *raftlog.Log, to ranges.RangeID, g *raftlog.Group, entries []*raftpb.Entry) *raftlog.Group {
 	base := ranges.Index(entries[0].GetIndex()) - 1
 	term, _ := g.Term(base)
 	lastTerm, _ := g.Term(g.Last())
-	copied, state := s.node.Log.Group(to), raftlog.State{Term: lastTerm, Commit: ranges.Index(g.ID())}
+	copied, state := log.Group(to), raftlog.State{Term: lastTerm, Commit: ranges.Index(g.ID())}
 	copied.Reset(state, base, term)
 	copied.Append(state, entries)
 	copied.Evict(copied.Last())
@@ -140,7 +140,7 @@ func (s *Store) keepTail(state *statemachine.State, later *ranges.Descriptor, du
 	if err != nil {
 		return // The log has noted the damage. The leftover is still a copy of all that it has applied.
 	}
-	s.tails.byRange[id] = append(s.tails.byRange[id], s.copyEntries(s.tails.unused(), g, entries))
+	s.tails.byRange[id] = append(s.tails.byRange[id], copyEntries(s.node.Log, s.tails.unused(), g, entries))
 }
 
 // awaitsFlush reports whether later must not supersede r yet: a crash would undo entries that its tail could not keep.
