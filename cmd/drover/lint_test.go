@@ -70,3 +70,28 @@ func TestNeedsCoresIsTheFirstLineOfATest(t *testing.T) {
 		}
 	}
 }
+
+// Limits on files and functions can be met by cutting text. This one takes dividing state.
+func TestNoTypeHasTooManyMethods(t *testing.T) {
+	const most = 150
+	methods := map[string]int{}
+	method := regexp.MustCompile(`(?m)^func \((?:\w+ )?\*?(\w+)`)
+	err := filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		for _, m := range method.FindAllSubmatch(text, -1) {
+			methods[filepath.Dir(path)+"."+string(m[1])]++
+		}
+		return err
+	})
+	if err != nil || len(methods) == 0 {
+		t.Fatalf("found %d types: %v", len(methods), err)
+	}
+	for name, n := range methods {
+		if n > most {
+			t.Errorf("%s has %d methods, and may have %d: give a part of its state a type of its own", strings.TrimPrefix(name, "../../"), n, most)
+		}
+	}
+}

@@ -22,7 +22,8 @@ type backlog struct {
 }
 
 // toSend returns what it can of fetch, which is for a follower, without waiting.
-func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
+func (s *raftStorage) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
+	r := (*Replica)(s)
 	l, b := r.lead, &r.lead.backlog
 	if len(b.entries) > 0 && ranges.Index(b.entries[0].GetIndex()) == fetch.First {
 		return slices.Clip(b.entries), nil

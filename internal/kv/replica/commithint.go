@@ -26,7 +26,7 @@ func (r *Replica) adoptCommit(from ranges.ReplicaID, hint wire.Extra) {
 		return
 	}
 	r.handleReady()
-	if term, ok := r.Log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.supportsLeader() {
+	if term, ok := r.Log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.support.active() {
 		return
 	}
 	// The term rises with the commit index, for the reason given on statemachine.State.Term.

@@ -46,7 +46,7 @@ func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 		return values, true
 	}
 	a.at, a.fetching = l.Last, true
-	r.fetch(needs, func(values statemachine.Values) {
+	r.env.fetch(r.State.Home.Space, needs, func(values statemachine.Values) {
 		a.fetching = false
 		if len(r.calls.writes.calls) > 0 {
 			a.values = values

@@ -46,7 +46,7 @@ func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) 
 			return nil, raft.ErrCompacted // As they soon will be. See DropLost.
 		}
 		if fetch := r.Log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.IsLeader() {
-			return r.toSend(fetch)
+			return s.toSend(fetch)
 		}
 	}
 	entries, err := s.Log.Entries(ranges.Index(lo), ranges.Index(hi), maxBytes)
@@ -70,7 +70,7 @@ func (s *raftStorage) Term(i uint64) (uint64, error) {
 func (s *raftStorage) FirstIndex() (uint64, error) { return uint64(s.Log.Truncated()) + 1, nil }
 func (s *raftStorage) LastIndex() (uint64, error)  { return uint64(s.Log.Last()), nil }
 
-// Snapshot never has one: snapshots bypass Raft. See snapshot.go.
+// Snapshot never has one: snapshots bypass Raft. See package move.
 func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }

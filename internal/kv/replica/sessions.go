@@ -12,7 +12,7 @@ import (
 func (r *Replica) answerClock(c call) {
 	l := r.reader.lease.Load()
 	if l == nil || !l.confirmedAfter(r.env.Now().Add(-sessions.ShortRetryWindow)) {
-		r.refuse(c, wire.Unavailable) // After a pause it may have been deposed long ago, and the stamp be too old for a retry.
+		r.calls.refuse(c, wire.Unavailable) // After a pause it may have been deposed long ago, and the stamp be too old for a retry.
 		return
 	}
 	resp := wire.Response{Clock: r.lead.expiry.Stamp()}
