@@ -108,7 +108,7 @@ Salvage and archives have since left `disk/engine` for `disk/salvage`, where `en
 | | patience | timeout; in the router, `refusalTimeout` |
 | | setback | `lastErr` |
 | | courier | `ReplyBatcher` |
-| | share (of credit); generation (of calls); census (of connections) | portion; cohort; headcount |
+| | gate (of admission); share (of credit); generation (of calls); census (of connections) | turnstile; portion; cohort; headcount |
 | Testing | tether; post | fault injection; fault proxy |
 | | order (of an operator); cure (of a fault); founder | admin op; heal; initial voter |
 | | sweep; world; doubt (in lincheck) | breadth-first search; key state; indeterminate write |

@@ -9,14 +9,14 @@
 // grow. It is the same for all connections, so busy ones converge on equal rates, and the
 // node shrinks it while its own queueing delay is long.
 //
-// A call without credit waits in the connection's [Gate], unsent, and is refused after
+// A call without credit waits in the connection's [Turnstile], unsent, and is refused after
 // [MaxWait]. The wait is what slows callers who retry, so nothing has to recognize them.
 //
 // Lookups of routes and retries of undecided writes need credit too, or a node that is late would
-// bring more work on itself. Pings need none, and [Gate.TimeoutFactor] bounds those. Nor do retries at a
-// range that is silent while its node is prompt, nor the one call at a time that [Gate.Scout] lets go.
+// bring more work on itself. Pings need none, and [Turnstile.TimeoutFactor] bounds those. Nor do retries at a
+// range that is silent while its node is prompt, nor the one call at a time that [Turnstile.Scout] lets go.
 //
-// The Pool is on the node, and each Gate is at the caller's end of a connection. Package transport
+// The Pool is on the node, and each Turnstile is at the caller's end of a connection. Package transport
 // drives both. The choice to send a call or queue it is made in package router, by sendWithCredit.
 //
 // The package does no I/O, reads no clock and takes no lock. Callers pass in the time,

@@ -1,12 +1,12 @@
 package admission
 
-// A Party stands for some of the callers that share a Gate, such as the Redis clients with one credential. Zero is nobody in particular.
+// A Party stands for some of the callers that share a Turnstile, such as the Redis clients with one credential. Zero is nobody in particular.
 type Party uint32
 
-// parties keeps one party from shutting the others out of a Gate. While most of a long queue is that party's, the
+// parties keeps one party from shutting the others out of a Turnstile. While most of a long queue is that party's, the
 // others' calls pass it in a queue of their own. The two queues get equal parts of the credit, if both want as much.
 type parties[T any] struct {
-	queued  map[Party]Cost // In the Gate's queue. It has no zero, as key or as value.
+	queued  map[Party]Cost // In the Turnstile's queue. It has no zero, as key or as value.
 	largest Party          // The last that was seen to have more there than the largest before it.
 
 	passing     []waiting[T] // Oldest first.
@@ -32,7 +32,7 @@ func (p *parties[T]) count(party Party, cost Cost) {
 	}
 }
 
-func (g *Gate[T]) mayPass(party Party) bool {
+func (g *Turnstile[T]) mayPass(party Party) bool {
 	most := g.parties.queued[g.parties.largest]
 	return party != g.parties.largest && most > g.limit() && most > (g.queued+g.parties.passingCost)/2
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/net/admission"
 )
 
-// A surgeModel runs the real admission.Pool and admission.Gate against a node that is one queue,
+// A surgeModel runs the real admission.Pool and admission.Turnstile against a node that is one queue,
 // a millisecond at a time. The simulated cluster has no CPU to run short of, so it cannot stand here.
 type surgeModel struct {
 	capacity float64 // Writes a second.
@@ -48,7 +48,7 @@ type surgeState struct {
 	surgeModel
 	rng             *rand.Rand
 	now             int
-	gates           []admission.Gate[surgeCall]
+	turnstiles      []admission.Turnstile[surgeCall]
 	pool            admission.Pool
 	members         []admission.Member
 	served, late    admission.Cost // In this period.
@@ -60,7 +60,7 @@ type surgeState struct {
 func (m surgeModel) run() []surgeSecond {
 	s := &surgeState{surgeModel: m, rng: rand.New(rand.NewPCG(1, 2)), members: make([]admission.Member, len(m.clients))}
 	for range m.clients {
-		s.gates = append(s.gates, admission.NewGate[surgeCall]())
+		s.turnstiles = append(s.turnstiles, admission.NewTurnstile[surgeCall]())
 	}
 	for ; s.now < 1000*m.seconds; s.now++ {
 		if s.now%1000 == 0 {
@@ -101,30 +101,30 @@ func (s *surgeState) serve() {
 func (s *surgeState) deliver() {
 	second := &s.record[s.now/1000]
 	for len(s.answered) > 0 && s.answered[0].answerAt <= s.now {
-		f, gate := s.answered[0], &s.gates[s.answered[0].client]
+		f, turnstile := s.answered[0], &s.turnstiles[s.answered[0].client]
 		s.answered = s.answered[1:]
-		gate.SetGrant(s.pool.Grant())
-		gate.Advance(s.time())
-		gate.Answered(f.ticket, true)
+		turnstile.SetGrant(s.pool.Grant())
+		turnstile.Advance(s.time())
+		turnstile.Answered(f.ticket, true)
 		second.served[f.client]++
 		second.latencies, second.longest = append(second.latencies, s.now-f.began), max(second.longest, s.now-f.sent)
-		for _, c := range gate.Release() {
+		for _, c := range turnstile.Release() {
 			s.send(c)
 		}
 	}
 }
 
 func (s *surgeState) runClient(i, milliseconds int) {
-	gate := &s.gates[i]
-	if gate.Waiting() > 0 { // It pings.
+	turnstile := &s.turnstiles[i]
+	if turnstile.Waiting() > 0 { // It pings.
 		s.pool.Heard(&s.members[i])
-		gate.SetGrant(s.pool.Grant())
+		turnstile.SetGrant(s.pool.Grant())
 	}
-	gate.Advance(s.time())
-	for _, c := range gate.Expire() {
+	turnstile.Advance(s.time())
+	for _, c := range turnstile.Expire() {
 		s.refuse(c)
 	}
-	for _, c := range gate.Release() {
+	for _, c := range turnstile.Release() {
 		s.send(c)
 	}
 	for range int(s.clients[i].rate(s.now/1000)*float64(milliseconds)/1000 + s.rng.Float64()) {
@@ -133,9 +133,9 @@ func (s *surgeState) runClient(i, milliseconds int) {
 }
 
 func (s *surgeState) start(c surgeCall) {
-	if gate := &s.gates[c.client]; s.noCredit || gate.Open() {
+	if turnstile := &s.turnstiles[c.client]; s.noCredit || turnstile.Open() {
 		s.send(c)
-	} else if !gate.Wait(c, admission.WriteCost, s.time()) {
+	} else if !turnstile.Wait(c, admission.WriteCost, s.time()) {
 		s.refuse(c)
 	}
 }
@@ -150,7 +150,7 @@ func (s *surgeState) refuse(c surgeCall) {
 func (s *surgeState) send(c surgeCall) {
 	c.sent = s.now
 	s.pool.Heard(&s.members[c.client])
-	s.queue = append(s.queue, surgeFlight{surgeCall: c, ticket: s.gates[c.client].Sent(admission.WriteCost)})
+	s.queue = append(s.queue, surgeFlight{surgeCall: c, ticket: s.turnstiles[c.client].Sent(admission.WriteCost)})
 }
 
 func (s surgeSecond) p99() int {

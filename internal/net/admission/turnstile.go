@@ -11,7 +11,7 @@ import (
 
 const (
 	// Once its oldest call has waited this long, a long queue is served newest first. If it cannot
-	// serve all calls, those that it does serve then have short waits. See Gate.hasStandingQueue.
+	// serve all calls, those that it does serve then have short waits. See Turnstile.hasStandingQueue.
 	standingWait = MaxWait / 4
 
 	// maxWaiting bounds a queue. A call that has waited costs its client more than one that is
@@ -26,21 +26,21 @@ const (
 	// overdue once the cohort after its own has ended.
 	cohortLength = MaxWait / 3
 
-	// Gate.TimeoutFactor rises above 1 as a client's portion falls below crowdedPortion. That is each client's
+	// Turnstile.TimeoutFactor rises above 1 as a client's portion falls below crowdedPortion. That is each client's
 	// portion when 512 divide a full pool, or 32 divide the least pool.
 	crowdedPortion   = 4 * WriteCost
 	maxTimeoutFactor = 8
 )
 
-// A Gate is a client's end of one connection: its credit, and the calls of type T that wait
+// A Turnstile is a client's end of one connection: its credit, and the calls of type T that wait
 // for credit. It is not safe for concurrent use.
 //
-// Invariants, which TestEachCallLeavesTheGateOnce checks:
+// Invariants, which TestEachCallLeavesTheTurnstileOnce checks:
 //  1. A call may be sent if any credit is left, whatever it costs. There is always some
 //     while nothing is in flight.
 //  2. Each call that Wait has taken is returned exactly once, by Release, TakeScout, Expire or Drain.
 //     So is each that WaitFirst has taken, but never by Expire.
-type Gate[T any] struct {
+type Turnstile[T any] struct {
 	now    clock.Time
 	grant  Grant
 	earned float64 // The cost of the answers in one Horizon, as a moving average.
@@ -79,25 +79,25 @@ type Ticket struct {
 // AssumedPortion is what a connection may use until its node has granted anything.
 const AssumedPortion = leastPool
 
-// NewGate returns the Gate of a connection whose node has yet to grant anything.
-func NewGate[T any]() Gate[T] { return Gate[T]{grant: Grant{Portion: AssumedPortion}} }
+// NewTurnstile returns the Turnstile of a connection whose node has yet to grant anything.
+func NewTurnstile[T any]() Turnstile[T] { return Turnstile[T]{grant: Grant{Portion: AssumedPortion}} }
 
 // SetGrant takes in the node's latest Grant.
-func (g *Gate[T]) SetGrant(grant Grant) { g.grant = grant }
+func (g *Turnstile[T]) SetGrant(grant Grant) { g.grant = grant }
 
 // Congested reports whether the node's latest Grant says that its calls have been late.
-func (g *Gate[T]) Congested() bool { return g.grant.Congested }
+func (g *Turnstile[T]) Congested() bool { return g.grant.Congested }
 
 // TimeoutFactor returns by what factor a client should lengthen its waits before it pings the node, and before it
 // takes the node for silent. A ping needs no credit, so this is what bounds the pings of all clients
 // together: the more of them share the pool, and the smaller that is, the less often each pings.
-func (g *Gate[T]) TimeoutFactor() int {
+func (g *Turnstile[T]) TimeoutFactor() int {
 	return int(min(max(crowdedPortion/max(g.grant.Portion, 1), 1), maxTimeoutFactor))
 }
 
-// Advance tells the Gate the time. Call it before a batch of answers, and at least once
+// Advance tells the Turnstile the time. Call it before a batch of answers, and at least once
 // in each Horizon while calls wait.
-func (g *Gate[T]) Advance(now clock.Time) {
+func (g *Turnstile[T]) Advance(now clock.Time) {
 	if now <= g.now {
 		return
 	}
@@ -110,19 +110,19 @@ func (g *Gate[T]) Advance(now clock.Time) {
 }
 
 // limit returns how much may be in flight.
-func (g *Gate[T]) limit() Cost { return max(g.grant.Portion, 1) + Cost(g.earned) }
+func (g *Turnstile[T]) limit() Cost { return max(g.grant.Portion, 1) + Cost(g.earned) }
 
-func (g *Gate[T]) credit() Cost { return g.limit() - g.inFlight[0] - g.inFlight[1] }
+func (g *Turnstile[T]) credit() Cost { return g.limit() - g.inFlight[0] - g.inFlight[1] }
 
 // Open reports whether a new call may be sent at once. If not, it must Wait.
-func (g *Gate[T]) Open() bool { return g.Waiting() == 0 && g.credit() > 0 }
+func (g *Turnstile[T]) Open() bool { return g.Waiting() == 0 && g.credit() > 0 }
 
 // Waiting returns how many calls wait.
-func (g *Gate[T]) Waiting() int { return len(g.first) + len(g.queue) + len(g.parties.passing) }
+func (g *Turnstile[T]) Waiting() int { return len(g.first) + len(g.queue) + len(g.parties.passing) }
 
 // Sent counts a call against the credit, even if there is none: work that has been begun
 // may have to be finished.
-func (g *Gate[T]) Sent(cost Cost) Ticket {
+func (g *Turnstile[T]) Sent(cost Cost) Ticket {
 	cost = min(cost, fullPool)
 	g.inFlight[0] += cost
 	return Ticket{cost: int32(cost), cohort: g.cohort}
@@ -130,7 +130,7 @@ func (g *Gate[T]) Sent(cost Cost) Ticket {
 
 // Answered gives back a call's credit. Only a call that was served earns more: a refusal
 // is quick however long the node's queue is.
-func (g *Gate[T]) Answered(t Ticket, served bool) {
+func (g *Turnstile[T]) Answered(t Ticket, served bool) {
 	if t.cost > 0 {
 		g.answeredAt = g.now
 	}
@@ -149,7 +149,7 @@ func (g *Gate[T]) Answered(t Ticket, served bool) {
 // hold the credit. That takes a queue that has stood still for Late, at a node that is neither congested nor crowded.
 // The next scout may go once a call has been served that was sent as late as this one, or else after Late.
 // lastServed is when the latest of the served calls was sent. TestScoutsGoOneAtATime checks the bounds.
-func (g *Gate[T]) Scout(now, lastServed clock.Time) bool {
+func (g *Turnstile[T]) Scout(now, lastServed clock.Time) bool {
 	if !g.needsScout(now, lastServed) {
 		return false
 	}
@@ -157,14 +157,14 @@ func (g *Gate[T]) Scout(now, lastServed clock.Time) bool {
 	return true
 }
 
-func (g *Gate[T]) needsScout(now, lastServed clock.Time) bool {
+func (g *Turnstile[T]) needsScout(now, lastServed clock.Time) bool {
 	stuck := len(g.queue) > 0 && now.Sub(max(g.queue[0].since, g.answeredAt)) >= Late
 	out := lastServed < g.scoutedAt && now.Sub(g.scoutedAt) < Late
 	return stuck && !out && !g.grant.Congested && g.grant.Portion >= AssumedPortion
 }
 
 // TakeScout is Scout for the calls that wait already, since no new one may come. It takes the oldest that is fit, which the caller must send.
-func (g *Gate[T]) TakeScout(now, lastServed clock.Time, fit func(T) bool) (call T, found bool) {
+func (g *Turnstile[T]) TakeScout(now, lastServed clock.Time, fit func(T) bool) (call T, found bool) {
 	if !g.needsScout(now, lastServed) {
 		return call, false
 	}
@@ -189,12 +189,12 @@ func moveToFront[T any](queue []waiting[T], i int) {
 }
 
 // Wait queues a call, unless the queue is full. The caller must then refuse it.
-func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
+func (g *Turnstile[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
 	return g.WaitFor(0, call, cost, now)
 }
 
 // WaitFor is Wait for a call that is made for a party.
-func (g *Gate[T]) WaitFor(party Party, call T, cost Cost, now clock.Time) (queued bool) {
+func (g *Turnstile[T]) WaitFor(party Party, call T, cost Cost, now clock.Time) (queued bool) {
 	if len(g.queue)+len(g.parties.passing) >= maxWaiting {
 		g.refusedAt = now
 		return false
@@ -212,13 +212,13 @@ func (g *Gate[T]) WaitFor(party Party, call T, cost Cost, now clock.Time) (queue
 
 // WaitFirst queues a call on which others depend, or whose caller must learn its outcome. It goes before
 // those that Wait has queued, and is never refused. The caller must bound the number of such calls.
-func (g *Gate[T]) WaitFirst(call T, cost Cost) {
+func (g *Turnstile[T]) WaitFirst(call T, cost Cost) {
 	g.first = append(g.first, waiting[T]{call: call, cost: cost})
 }
 
 // Release takes from the queue the calls for which there is credit. The caller must send
 // them, or else call Release again.
-func (g *Gate[T]) Release() (admitted []T) {
+func (g *Turnstile[T]) Release() (admitted []T) {
 	credit := g.credit()
 	for credit > 0 && len(g.first) > 0 {
 		admitted, credit = append(admitted, g.first[0].call), credit-g.first[0].cost
@@ -235,7 +235,7 @@ func (g *Gate[T]) Release() (admitted []T) {
 }
 
 // next takes the call whose turn it is.
-func (g *Gate[T]) next() (w waiting[T], found bool) {
+func (g *Turnstile[T]) next() (w waiting[T], found bool) {
 	p, due := &g.parties, len(g.queue) > 0 && !g.onlyStale()
 	switch {
 	case len(p.passing) > 0 && (p.owed >= 0 || !due):
@@ -252,7 +252,7 @@ func (g *Gate[T]) next() (w waiting[T], found bool) {
 
 // Expire takes from the queue the calls that have waited for MaxWait, and the stale ones if no
 // other call is there to use the credit. The caller must refuse them.
-func (g *Gate[T]) Expire() (refused []T) {
+func (g *Turnstile[T]) Expire() (refused []T) {
 	stale := len(g.queue) > 0 && g.credit() > 0 && g.onlyStale()
 	for len(g.queue) > 0 && (stale || g.oldestWait() >= MaxWait) {
 		refused, g.refusedAt = append(refused, g.pop(false).call), g.now
@@ -266,15 +266,15 @@ func (g *Gate[T]) Expire() (refused []T) {
 // Stale reports whether a call that has waited since then is not worth sending. A queue that
 // has lately refused a call cannot serve all of its calls, so it serves none that has waited for
 // standingWait. Until a first refusal, it may just be working off a pause.
-func (g *Gate[T]) Stale(since, now clock.Time) bool {
+func (g *Turnstile[T]) Stale(since, now clock.Time) bool {
 	return now.Sub(since) >= standingWait && now.Sub(g.refusedAt) < MaxWait && len(g.queue) > 0 && g.hasStandingQueue()
 }
 
 // onlyStale reports whether even the newest call in the queue is Stale.
-func (g *Gate[T]) onlyStale() bool { return g.Stale(g.queue[len(g.queue)-1].since, g.now) }
+func (g *Turnstile[T]) onlyStale() bool { return g.Stale(g.queue[len(g.queue)-1].since, g.now) }
 
 // Drain empties the queue of a connection that has failed.
-func (g *Gate[T]) Drain() (calls []T) {
+func (g *Turnstile[T]) Drain() (calls []T) {
 	for _, w := range g.first {
 		calls = append(calls, w.call)
 	}
@@ -291,13 +291,13 @@ func (g *Gate[T]) Drain() (calls []T) {
 // hasStandingQueue reports whether the queue is both old and long. One that fits within the limit is served
 // in one round trip, and is old only because of a pause. Were it served newest first, callers who
 // come back as soon as they are admitted would pass the others until those were refused.
-func (g *Gate[T]) hasStandingQueue() bool {
+func (g *Turnstile[T]) hasStandingQueue() bool {
 	return g.oldestWait() >= standingWait && g.queued > g.limit()
 }
 
-func (g *Gate[T]) oldestWait() time.Duration { return g.now.Sub(g.queue[0].since) }
+func (g *Turnstile[T]) oldestWait() time.Duration { return g.now.Sub(g.queue[0].since) }
 
-func (g *Gate[T]) pop(newest bool) (w waiting[T]) {
+func (g *Turnstile[T]) pop(newest bool) (w waiting[T]) {
 	w, g.queue = take(g.queue, newest)
 	g.queued -= w.cost
 	g.parties.count(w.party, -w.cost)

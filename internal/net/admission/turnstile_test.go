@@ -13,9 +13,9 @@ import (
 
 func at(d time.Duration) clock.Time { return clock.Time(time.Hour + d) }
 
-// shutGate returns a Gate whose credit is held by one write.
-func shutGate(congested bool) (*Gate[string], Ticket) {
-	g := NewGate[string]()
+// shutTurnstile returns a Turnstile whose credit is held by one write.
+func shutTurnstile(congested bool) (*Turnstile[string], Ticket) {
+	g := NewTurnstile[string]()
 	g.Advance(at(0))
 	g.SetGrant(Grant{Portion: 1, Congested: congested})
 	return &g, g.Sent(WriteCost)
@@ -29,7 +29,7 @@ func wantCalls(t *testing.T, got []string, want ...string) {
 }
 
 func TestAQueueIsServedInOrderUntilItStands(t *testing.T) {
-	g, ticket := shutGate(true)
+	g, ticket := shutTurnstile(true)
 	for _, call := range []string{"a", "b", "c"} {
 		g.Wait(call, WriteCost, at(0))
 	}
@@ -53,7 +53,7 @@ func TestAQueueIsServedInOrderUntilItStands(t *testing.T) {
 
 func TestAQueueThatRefusesCallsSendsNoStaleOne(t *testing.T) {
 	for _, refusing := range []bool{false, true} {
-		g, ticket := shutGate(true)
+		g, ticket := shutTurnstile(true)
 		if refusing {
 			g.Wait("a", WriteCost, at(0))
 		}
@@ -76,7 +76,7 @@ func TestAQueueThatRefusesCallsSendsNoStaleOne(t *testing.T) {
 
 func TestAnOverdueCallHoldsCreditOnlyOnACongestedNode(t *testing.T) {
 	for _, congested := range []bool{false, true} {
-		g, ticket := shutGate(congested)
+		g, ticket := shutTurnstile(congested)
 		for d := Horizon; d < MaxWait; d += Horizon {
 			g.Advance(at(d))
 		}
@@ -93,7 +93,7 @@ func TestAnOverdueCallHoldsCreditOnlyOnACongestedNode(t *testing.T) {
 
 func TestOnlyServedCallsEarnCredit(t *testing.T) {
 	for _, served := range []bool{false, true} {
-		g, _ := shutGate(true)
+		g, _ := shutTurnstile(true)
 		for range 100 {
 			g.Answered(g.Sent(WriteCost), served)
 		}
@@ -104,7 +104,7 @@ func TestOnlyServedCallsEarnCredit(t *testing.T) {
 }
 
 func TestAQueueIsBounded(t *testing.T) {
-	g, _ := shutGate(true)
+	g, _ := shutTurnstile(true)
 	for g.Wait("a", WriteCost, at(0)) {
 		if g.Waiting() > maxWaiting {
 			t.Fatalf("%d calls wait", g.Waiting())
@@ -114,7 +114,7 @@ func TestAQueueIsBounded(t *testing.T) {
 
 // Each caller queues its next call as soon as one is admitted, as a Redis pipeline does.
 func TestAPauseStarvesNoCallerOfAShortQueue(t *testing.T) {
-	g := NewGate[string]()
+	g := NewTurnstile[string]()
 	g.SetGrant(Grant{Portion: 4 * WriteCost, Congested: true})
 	var inFlight []Ticket
 	for g.Open() {
@@ -136,7 +136,7 @@ func TestAPauseStarvesNoCallerOfAShortQueue(t *testing.T) {
 }
 
 func TestACallThatWaitsFirstPassesOthersAndIsNeverRefused(t *testing.T) {
-	g, ticket := shutGate(true)
+	g, ticket := shutTurnstile(true)
 	g.Wait("old", WriteCost, at(0))
 	g.WaitFirst("a", WriteCost)
 	g.WaitFirst("b", WriteCost)
@@ -149,8 +149,8 @@ func TestACallThatWaitsFirstPassesOthersAndIsNeverRefused(t *testing.T) {
 	wantCalls(t, g.Drain(), "b", "new")
 }
 
-func TestEachCallLeavesTheGateOnce(t *testing.T) {
-	g, rng, now := NewGate[int](), rand.New(rand.NewPCG(1, 2)), at(0)
+func TestEachCallLeavesTheTurnstileOnce(t *testing.T) {
+	g, rng, now := NewTurnstile[int](), rand.New(rand.NewPCG(1, 2)), at(0)
 	mayExpire, expired := map[int]bool{}, 0 // The map has the calls that wait.
 	var inFlight []Ticket
 	leave := func(call int) {
@@ -188,7 +188,7 @@ func TestEachCallLeavesTheGateOnce(t *testing.T) {
 			}
 		}
 		if g.Waiting() != len(mayExpire) || (len(inFlight) == 0 && g.credit() <= 0) {
-			t.Fatalf("step %d: the gate has %d of %d waiting calls, and a credit of %d with %d in flight", step, g.Waiting(), len(mayExpire), g.credit(), len(inFlight))
+			t.Fatalf("step %d: the turnstile has %d of %d waiting calls, and a credit of %d with %d in flight", step, g.Waiting(), len(mayExpire), g.credit(), len(inFlight))
 		}
 	}
 	g.WaitFirst(-1, WriteCost)
@@ -205,7 +205,7 @@ func TestEachCallLeavesTheGateOnce(t *testing.T) {
 // The flood never lets up, and the other party always has a call to make.
 func TestAPartyThatFillsTheQueueGetsHalfOfTheCredit(t *testing.T) {
 	const flood, other, cost = 1, 2, 64 * WriteCost
-	g, ticket := shutGate(true)
+	g, ticket := shutTurnstile(true)
 	for range 100 {
 		g.WaitFor(flood, "flood", cost, at(0))
 	}
@@ -228,7 +228,7 @@ func TestAPartyThatFillsTheQueueGetsHalfOfTheCredit(t *testing.T) {
 }
 
 func TestAScoutIsTakenFromTheQueue(t *testing.T) {
-	g := NewGate[string]()
+	g := NewTurnstile[string]()
 	g.Advance(at(0))
 	g.Sent(AssumedPortion)
 	for _, call := range []string{"a", "b", "y", "c", "z"} {
@@ -251,7 +251,7 @@ func TestAScoutIsTakenFromTheQueue(t *testing.T) {
 }
 
 func TestScoutsGoOneAtATime(t *testing.T) {
-	g := NewGate[string]()
+	g := NewTurnstile[string]()
 	g.Advance(at(0))
 	ticket := g.Sent(WriteCost)
 	g.Sent(AssumedPortion)
