@@ -12,25 +12,25 @@ Helpers for tests that live beside their package, such as `routertest` and `engi
 - A type's **methods** are those declared on it, and its **fields** those of its own struct.
 
 ## Figures
-| | `292dc0cd` (0.2.0) | `8c4cafc5` | Change |
+| | `292dc0cd` (0.2.0) | `82a8d7d9` | Change |
 |---|---|---|---|
-| Lines of product code | 76,909 | 80,043 | +3,134 |
-| Of those, lines with a comment | 11,904 | 12,285 | +381 |
-| Functions and methods | 4,530 | 4,743 | +213 |
+| Lines of product code | 76,909 | 81,080 | +4,171 |
+| Of those, lines with a comment | 11,904 | 12,498 | +594 |
+| Functions and methods | 4,530 | 4,842 | +312 |
 | Named durations | 308 | 304 | -4 |
-| Other numeric constants | 555 | 575 | +20 |
+| Other numeric constants | 555 | 576 | +21 |
 
 The eight types that had the most methods:
 
 | Type | Methods before | After | Fields before | After |
 |---|---|---|---|---|
-| `replica.Replica` | 328 | 305 | 53 | 44 |
-| `store.Store` | 173 | 168 | 37 | 37 |
-| `placement.Planner` | 134 | 140 | 46 | 48 |
+| `replica.Replica` | 328 | 133 | 53 | 29 |
+| `store.Store` | 173 | 145 | 37 | 38 |
+| `placement.Planner` | 134 | 141 | 46 | 48 |
 | `engine.DB` | 107 | 96 | 53 | 52 |
-| `control.Agent` | 106 | 113 | 22 | 22 |
+| `control.Agent` | 106 | 116 | 22 | 22 |
 | `coordinator.Coordinator` | 66 | 72 | 25 | 25 |
-| `resp.pipeline` | 57 | 52 | 34 | 32 |
+| `resp.pipeline` | 57 | 53 | 34 | 33 |
 | `node.storeHost` | 55 | 54 | 25 | 22 |
 
 ## What they say
