@@ -25,6 +25,7 @@ const (
 // A dateReading is one wall clock's date at some moment between two readings of this machine's boot clock.
 type dateReading struct {
 	date            clock.Date
+	machine         clock.Machine
 	asked, answered clock.Time
 }
 
@@ -33,21 +34,29 @@ type calendar []dateReading
 
 // readCalendar asks all nodes. It does without those that are down, or too old to know the question.
 func (j *job) readCalendar(ctx context.Context) calendar {
-	c := calendar{{asked: clock.Now(), date: clock.Today(), answered: clock.Now()}}
+	c := calendar{{asked: clock.Now(), date: clock.Today(), machine: clock.ThisMachine(), answered: clock.Now()}}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for id, addr := range *j.nodes.Load() {
 		calls.Go(func() {
 			asked := clock.Now()
-			if date, err := rpc.Call(ctx, j.rpc, rpc.Peer{Node: id, Addr: addr}, worker.Today, rpc.None{}, dateTimeout); err == nil {
+			if wall, err := rpc.Call(ctx, j.rpc, rpc.Peer{Node: id, Addr: addr}, worker.Today, rpc.None{}, dateTimeout); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				c = append(c, dateReading{date, asked, clock.Now()})
+				c = c.with(dateReading{wall.Date, wall.Machine, asked, clock.Now()})
 			}
 		})
 	}
 	calls.Wait()
 	return c
+}
+
+// with adds r, unless its machine has been read. The command often runs beside a node, whose clock must not count twice.
+func (c calendar) with(r dateReading) calendar {
+	if r.machine != 0 && slices.ContainsFunc(c, func(other dateReading) bool { return other.machine == r.machine }) {
+		return c
+	}
+	return append(c, r)
 }
 
 // latest returns a date that a majority says had not passed at t, which is before the readings.

@@ -56,3 +56,17 @@ func TestAPartWithoutADateAgesFromTheEndOfItsBackup(t *testing.T) {
 		t.Errorf("its age is %v", got)
 	}
 }
+
+// Of three nodes one is down, and the command runs on the machine of another, whose date is wrong.
+func TestOneMachinesDateCountsOnce(t *testing.T) {
+	read := func(off time.Duration) (c calendar) {
+		wrong := dateReading{date: today.Add(off), machine: 1, asked: noon, answered: noon}
+		return c.with(wrong).with(wrong).with(dateReading{date: today, machine: 2, asked: noon, answered: noon})
+	}
+	if got := read(-day).latest(noon); got < today {
+		t.Errorf("a backup is dated %v too early", today.Sub(got))
+	}
+	if got := read(day).earliest(noon); got > today {
+		t.Errorf("a restore ages keys by %v too much", got.Sub(today))
+	}
+}

@@ -29,7 +29,7 @@ const Prefix = rpc.Prefix + "v1/backup/"
 // The calls. Each is documented at the method of Worker that has its name.
 const (
 	Ping         rpc.Method[rpc.None, rpc.None]      = "backup/ping"
-	Today        rpc.Method[rpc.None, clock.Date]    = "backup/today"
+	Today        rpc.Method[rpc.None, WallClock]     = "backup/today"
 	ListFiles    rpc.Method[string, archive.Sizes]   = "backup/list-files"
 	ReadFile     rpc.Method[FileRequest, []byte]     = "backup/read-file"
 	WriteFile    rpc.Method[FileRequest, rpc.None]   = "backup/write-file"
@@ -140,7 +140,15 @@ func (w *Worker) ping(ctx context.Context, _ rpc.None) (rpc.None, error) {
 }
 
 // today reads the node's wall clock.
-func (w *Worker) today(context.Context, rpc.None) (clock.Date, error) { return w.cfg.Today(), nil }
+// A WallClock answers Today.
+type WallClock struct {
+	Date    clock.Date
+	Machine clock.Machine
+}
+
+func (w *Worker) today(context.Context, rpc.None) (WallClock, error) {
+	return WallClock{w.cfg.Today(), clock.ThisMachine()}, nil
+}
 
 // open returns the bucket at url, if this node may use it.
 func (w *Worker) open(url string) (bucket.Bucket, error) {
