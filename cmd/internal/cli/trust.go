@@ -43,7 +43,7 @@ A NODE is an ID or an address. It must be running. No planner is needed.`,
 		}
 		var failures []string
 		for _, id := range ids {
-			trusted, err := c.Trust(ctx, api.TrustRequest{Node: id})
+			trusted, err := onceStarted(ctx, func() (api.Trusted, error) { return c.Trust(ctx, api.TrustRequest{Node: id}) })
 			if err == nil {
 				err = printTrusted(os.Stdout, trusted)
 			}
