@@ -9,7 +9,8 @@ import (
 )
 
 // Seal describes the lock file, which nothing ever writes, in terms that a reboot keeps and a copy of files does not.
-// It matters only to a node that is alone, which has nobody to end a doubt, and so is excused from it after a reboot.
+// It matters to a node that is alone, which has nobody to end a doubt, and so is excused from it after a reboot. It
+// also does to one that can go back to 0.2.0, which keeps no token.
 func (d *Dir) Seal() string {
 	var lock unix.Stat_t
 	if unix.Fstat(int(d.lock.Fd()), &lock) != nil {

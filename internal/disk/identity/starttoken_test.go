@@ -144,3 +144,26 @@ func TestACopyOfFilesShows(t *testing.T) {
 		}
 	}
 }
+
+func TestABootRevokesTheTokensThatItDoesNotAdvance(t *testing.T) {
+	tokens, err := OpenTokenDir(memoryDir(t))
+	succeeds(t, err)
+	defer tokens.Close()
+	original, moved, neighbour := newStoreDir(t), newStoreDir(t), newStoreDir(t)
+	succeeds(t, neighbour.Update(func(id *Identity) { id.Node = 11 }))
+	var live *LiveToken
+	for _, d := range []*Dir{original, neighbour, moved} {
+		live, err = tokens.Replace(d, StartToken{Boot: 2, Nonce: 22})
+		succeeds(t, err, tokens.Revoke(d, live))
+		defer live.Close()
+	}
+	has := func(d *Dir) bool { return tokens.Load(d) != StartToken{} }
+	if has(original) || !has(moved) || !has(neighbour) {
+		t.Errorf("the original has a token: %v, its copy: %v, another store: %v", has(original), has(moved), has(neighbour))
+	}
+	succeeds(t, tokens.Revoke(moved, nil))
+	if has(moved) {
+		t.Error("a boot without a token leaves the earlier one")
+	}
+	succeeds(t, os.RemoveAll(tokens.root.Name()), tokens.Revoke(moved, nil))
+}

@@ -20,6 +20,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
+// newSuffix ends the name of a token that is being made.
+const newSuffix = ".new"
+
 // A token's file has two words that change, Synced and Begun, and then a tokenRecord.
 const liveBytes = 16
 
@@ -36,8 +39,11 @@ type tokenOwner struct {
 	Node    ranges.NodeID  `json:"node"`
 }
 
+// store begins the names of a store's tokens at all paths.
+func (o tokenOwner) store() string { return fmt.Sprintf("%v-%v-", o.Node, o.Cluster) }
+
 func (o tokenOwner) fileName() string {
-	return fmt.Sprintf("%v-%.12x", o.Node, sha256.Sum256(fmt.Append(nil, o)))
+	return fmt.Sprintf("%s%.12x", o.store(), sha256.Sum256([]byte(o.Path)))
 }
 
 func ownerOf(path string, id Identity) tokenOwner {
@@ -151,7 +157,7 @@ func (d *TokenDir) Replace(dir *Dir, t StartToken) (*LiveToken, error) {
 	record, _ := json.Marshal(tokenRecord{t, owner, d.session}) // It has only numbers and text.
 	content := binary.NativeEndian.AppendUint64(binary.NativeEndian.AppendUint64(nil, t.Synced), 0)
 	name := owner.fileName()
-	file, err := d.root.OpenFile(name+".new", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := d.root.OpenFile(name+newSuffix, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -163,13 +169,36 @@ func (d *TokenDir) Replace(dir *Dir, t StartToken) (*LiveToken, error) {
 		live.page, err = unix.Mmap(int(file.Fd()), 0, liveBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	if err == nil {
-		err = d.root.Rename(name+".new", name)
+		err = d.root.Rename(name+newSuffix, name)
 	}
 	if err != nil {
 		live.Close()
 		return nil, err
 	}
 	return live, nil
+}
+
+// Revoke deletes every token of the store in dir but live, at any path. It must precede each boot, since
+// a token that the boot does not advance would vouch for a disk from before it.
+func (d *TokenDir) Revoke(dir *Dir, live *LiveToken) error {
+	if d == nil {
+		return nil
+	}
+	owner := ownerOf(dir.path, dir.Identity())
+	files, err := fs.ReadDir(d.root.FS(), ".")
+	for _, f := range files {
+		name := f.Name()
+		if !strings.HasPrefix(name, owner.store()) || strings.HasSuffix(name, newSuffix) || live != nil && name == owner.fileName() {
+			continue
+		}
+		if failed := d.root.Remove(name); !errors.Is(failed, fs.ErrNotExist) {
+			err = errors.Join(err, failed)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) { // The whole directory has been deleted.
+		return nil
+	}
+	return err
 }
 
 // Begin must follow once the boot is durable, and precede all that the store says.

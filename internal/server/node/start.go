@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -36,8 +37,11 @@ func (inc *incarnation) noteTokenless(reason error) {
 // suspectStart durably puts the store in doubt, unless it is new, has its token, or is excused. It must come before
 // the log is opened, which hides some traces of a copy.
 func (inc *incarnation) suspectStart(token identity.StartToken) error {
-	history := inc.dir.Identity().History
-	if len(history) == 0 || token.Names(history) || inc.isAlone() && !inc.dir.IsCopy(filepath.Join(logPart, raftlog.MarkName)) {
+	id, copied := inc.dir.Identity(), inc.dir.IsCopy(filepath.Join(logPart, raftlog.MarkName))
+	if copied && id.OldestBinary < version.Binary { // 0.2.0 may have run since the copy was taken, and leaves a token as it is.
+		token = identity.StartToken{}
+	}
+	if len(id.History) == 0 || token.Names(id.History) || inc.isAlone() && !copied {
 		return nil
 	}
 	return inc.beginDoubt()
@@ -79,8 +83,11 @@ func (h *storeHost) beginBoot(history identity.History) (err error) {
 	h.token, err = h.tokens.Replace(h.dir, identity.StartToken{
 		Boot: begun.Latest().Boot, Nonce: begun.Latest().Nonce, Before: history.Latest().Nonce, Synced: uint64(h.raftLog.Synced()),
 	})
-	h.noteTokenless(err) // The old one names an earlier boot, and so can vouch for nothing more.
+	h.noteTokenless(err)
 	h.onClose(h.token.Close)
+	if err := h.tokens.Revoke(h.dir, h.token); err != nil {
+		return fmt.Errorf("delete this node's earlier tokens in %v, or give it another --token-dir: %w", h.tokens, err)
+	}
 	err = h.dir.Update(func(id *identity.Identity) {
 		id.History, id.Addr, id.Seal, id.OldSeal = begun, h.ports.advertised, h.dir.Seal(), ""
 	})

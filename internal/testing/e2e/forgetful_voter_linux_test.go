@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -589,4 +590,90 @@ func TestForgetfulControlAllDirectoriesMoved(t *testing.T) {
 	f.b.Kill()
 	check(t, f.b.Start())
 	f.servesNew()
+}
+
+// In the next three tests B's token fits the old disk exactly. B then runs while C is down, in a way that does not advance that token.
+
+// startsWithoutA has B and C start, and requires that they do not serve the old value.
+func (f forgetful) startsWithoutA() {
+	f.t.Helper()
+	check(f.t, f.b.Start())
+	check(f.t, f.c.Start())
+	f.neverStale("without A")
+}
+
+// stopAndCopyB leaves B's machine up when the copy is put back.
+func (f forgetful) stopAndCopyB() (restore func()) {
+	backup := filepath.Join(f.t.TempDir(), "copy")
+	f.b.Kill()
+	f.shell("cp", "-a", f.b.Dir, backup)
+	return func() {
+		check(f.t, os.RemoveAll(f.b.Dir))
+		f.shell("cp", "-a", backup, f.b.Dir)
+	}
+}
+
+func TestForgetfulVoterWhoseCopyRanFromAnotherPath(t *testing.T) {
+	needsCores(t, 2)
+	f := startForgetful(t, localcluster.Options{})
+	f.c.Kill()
+	f.b.Kill()
+	original := f.b.Dir
+	f.b.Dir += "-moved"
+	f.shell("cp", "-a", original, f.b.Dir)
+	check(t, f.b.Start())
+	eventually(t, func() error {
+		conn, err := net.Dial("tcp", f.b.RESP)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
+	f.prints("is trusted", "trust", f.b.Listen) // B is still asking C about its disk.
+	f.put("k", "new")
+	f.Kill()
+	f.b.Dir = original
+	f.startsWithoutA()
+}
+
+func TestForgetfulVoterThatCouldNotReplaceItsToken(t *testing.T) {
+	needsCores(t, 2)
+	memory, err := os.MkdirTemp("/dev/shm", "drover-test")
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(memory) })
+	f := startForgetful(t, localcluster.Options{Flags: []string{"--token-dir", memory}})
+	f.c.Kill()
+	restore := f.stopAndCopyB()
+	tokens, _ := filepath.Glob(filepath.Join(memory, "*", "*"))
+	if len(tokens) != 3 {
+		t.Fatalf("the tokens are %v", tokens)
+	}
+	for _, token := range tokens { // No new one can be written, as if the tmpfs were full.
+		check(t, os.MkdirAll(token+".new/in the way", 0o700))
+	}
+	check(t, f.b.Start())
+	f.put("k", "new")
+	f.Kill()
+	restore()
+	f.startsWithoutA()
+}
+
+func TestForgetfulVoterFromBeforeItWentBack(t *testing.T) {
+	needsCores(t, 2)
+	u := startUpgrade(t, 3)
+	u.run("put", "k", "old")
+	u.wait()
+	u.install(u.current, u.Nodes()...)
+	f := forgetful{u.cluster, u.Node(0), u.Node(1), u.Node(2), u.dial(u.Node(0))}
+	f.c.Kill()
+	restore := f.stopAndCopyB()
+	f.b.Binary = u.old
+	check(t, f.b.Start())
+	f.put("k", "new")
+	f.Kill()
+	restore()
+	f.b.Binary = u.current
+	f.startsWithoutA()
 }
