@@ -124,6 +124,7 @@ Written by `go run ./tools/journal`.
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A flood on many connections holds up another client's new sessions (open)](bugs/flood-takes-the-turns.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
+- [A key expires early after its leader was frozen, and all machines have rebooted](bugs/frozen-leader-and-a-reboot-expire-early.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
@@ -439,6 +440,7 @@ Written by `go run ./tools/journal`.
 - [`split` can stay with a node that is cut off, and fail after a minute](bugs/split-stays-with-a-cut-off-node.md)
 - [`split` waits 4 s for a new planner](bugs/split-waits-for-the-planner.md)
 - [A witness that has crashed does not guard the log with the lost writes](bugs/stale-descriptor-leaves-a-log-unguarded.md)
+- [A token vouched for a disk from before a run that it had not seen](bugs/stale-token-vouches.md)
 - [With two stalled disks, writes ended as unknown long after the majority was lost](bugs/stalled-majority-holds-a-write.md)
 - [With two stalled disks, writes ended as unknown in place of being refused](bugs/stalled-majority-takes-writes.md)
 - [Without a planner, the status called nodes with stalled disks live, and hid their ranges](bugs/status-hides-stalled-disks.md)
