@@ -81,8 +81,8 @@ func CheckAppend(o *view.Own, m *raftpb.Message) error {
 	return nil
 }
 
-// Ask takes the same append, and may return a question for its sender: how the terms began, as far as Raft will take the two logs for one.
-// That is in memory, so an ordinary election reads no old entries.
+// Ask takes the same append, and may return a question for its sender: how the terms began, as far as Raft
+// will take the two logs for one. That is in memory, so an ordinary election reads no old entries.
 func (j *Junction) Ask(o *view.Own, leader ranges.ReplicaID, m *raftpb.Message) *wire.Sum {
 	index := ranges.Index(m.GetIndex())
 	if own, ok := o.Log.Term(index); index >= o.Commit && (!ok || own != ranges.Term(m.GetLogTerm())) {

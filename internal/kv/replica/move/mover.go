@@ -137,7 +137,7 @@ func (m *Mover) LearnerHas() ranges.Index {
 	return m.Log.Last()
 }
 
-// awaitLearner promotes the learner once it has caught up, or gives up on it.
+// awaitLearner returns the step that promotes the learner once it has caught up, or the one that gives up on it.
 func (m *Mover) awaitLearner() (_ ranges.Step, reason string) {
 	d, now := m.State.Desc, m.Now()
 	f := m.Follower(d.Move.Target)

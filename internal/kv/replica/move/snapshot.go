@@ -162,10 +162,7 @@ func (s Sender) majorityWithout(absent ranges.Replica) bool {
 // That replica votes and may be elected, but applies nothing while a snapshot is on its way.
 func (s Sender) Progress(o wire.Offer) bool {
 	to, isMember := s.State.Desc.Replica(o.To.ID)
-	if !isMember {
-		return false
-	}
-	if s.Follows == to.ID {
+	if !isMember || s.Follows == to.ID {
 		return false
 	}
 	if f := s.follower(to.ID); f != nil {
@@ -176,9 +173,9 @@ func (s Sender) Progress(o wire.Offer) bool {
 		if to.ID == s.State.Desc.Move.Target {
 			s.Mover.progressAt = s.Now()
 		}
-		has := max(s.Mover.copyTo(f).snapshotAt, f.Match)
-		if s.Mover.copyTo(f).snapshotAt != 0 && (has < s.Log.Truncated() || s.Mover.pinsTooMuch(has)) {
-			s.Mover.copyTo(f).outrun = !mutant.On("outrun-snapshot-paced-again")
+		c := s.Mover.copyTo(f)
+		if has := max(c.snapshotAt, f.Match); c.snapshotAt != 0 && (has < s.Log.Truncated() || s.Mover.pinsTooMuch(has)) {
+			c.outrun = !mutant.On("outrun-snapshot-paced-again")
 		}
 	}
 	if o.Priority == ranges.Rescue || s.priority(to) != ranges.Rescue || mutant.On("rescue-waits-for-pace") {

@@ -1,0 +1,95 @@
+package fitness
+
+import (
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
+	"github.com/drover-kv/drover/internal/kv/replica/view/viewtest"
+)
+
+var (
+	well    = viewtest.Well
+	full    = wire.Heartbeat{Healthy: true, Full: true}
+	stalled = wire.Heartbeat{Stalled: true}
+	accuser = wire.Heartbeat{Healthy: true, Finds: health.Slow}
+	shy     = wire.Heartbeat{Healthy: true, Abstains: true}
+)
+
+type peers = []wire.Heartbeat
+
+// snapshotFor is the replica that is being sent a snapshot.
+type snapshotFor ranges.ReplicaID
+
+func (s snapshotFor) UnderWay(to ranges.ReplicaID) bool { return to == ranges.ReplicaID(s) }
+
+func TestWhatTheVotersNodesAllow(t *testing.T) {
+	type findings struct{ quorum, room, spares3, stalledOut, accused bool }
+	for name, c := range map[string]struct {
+		peers peers
+		want  findings
+	}{
+		"all are well":                  {peers{well, well}, findings{quorum: true, room: true}},
+		"one is down":                   {peers{well}, findings{quorum: true, room: true}},
+		"both are down":                 {nil, findings{}},
+		"one is full":                   {peers{well, full}, findings{quorum: true, room: true, spares3: true}},
+		"both are full":                 {peers{full, full}, findings{quorum: true}},
+		"a stalled one has no room":     {peers{stalled, full}, findings{quorum: true}},
+		"both have stalled":             {peers{stalled, stalled}, findings{quorum: true, room: true, stalledOut: true}},
+		"one accuser is not enough":     {peers{accuser, well}, findings{quorum: true, room: true}},
+		"both accuse":                   {peers{accuser, accuser}, findings{quorum: true, room: true, accused: true}},
+		"one accuses, and one abstains": {peers{accuser, shy}, findings{quorum: true, room: true, accused: true}},
+	} {
+		r := viewtest.New(t, viewtest.Voters(), c.peers...)
+		j := NewJudge(&r.Leader, snapshotFor(0))
+		quorum, _ := j.HasQuorum()
+		if got := (findings{quorum, j.HasRoom(), j.Spare(r.Follower(3)), j.StalledOut(), j.Accused()}); got != c.want {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func TestALeaderWithoutAQuorumWaitsBeforeItGivesUp(t *testing.T) {
+	r := viewtest.New(t, viewtest.Voters())
+	j := NewJudge(&r.Leader, snapshotFor(0))
+	if _, givesUp := j.HasQuorum(); givesUp || !j.CutOff() || r.Alarm != r.Time.Add(quorumGrace) {
+		t.Fatalf("at first it gives up: %v, and its alarm is at %v", givesUp, r.Alarm)
+	}
+	r.Wait(quorumGrace)
+	if _, givesUp := j.HasQuorum(); !givesUp {
+		t.Error("it goes on leading")
+	}
+}
+
+func TestAVoterThatAcknowledgesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		snapshot snapshotFor
+		ignores  bool
+	}{
+		"ignores its leader":         {0, true},
+		"is excused by its snapshot": {3, false},
+	} {
+		r := viewtest.New(t, viewtest.Voters(), well, well)
+		j := NewJudge(&r.Leader, c.snapshot)
+		if _, proved := j.Review(); !proved || j.Verdicts() != nil || r.Alarm != clock.Never && c.snapshot == 0 {
+			t.Errorf("%s: an idle range has the verdicts %v, and an alarm at %v", name, j.Verdicts(), r.Alarm)
+		}
+		r.Append(1)
+		j.Proposed()
+		r.Apply(2)
+		for range 2 * health.Limit / view.LostAfter {
+			r.Wait(view.LostAfter)
+			j.Review()
+		}
+		quorum, _ := j.HasQuorum()
+		if ignores := j.Ignores(r.Follower(3)); ignores != c.ignores || !quorum || j.Commits() != health.OK {
+			t.Errorf("%s: it ignores: %v, a quorum is left: %v, commits are %v", name, ignores, quorum, j.Commits())
+		}
+		if v := j.Verdicts(); c.ignores && (len(v) != 1 || v[0] != ranges.NodeVerdict{Node: 3, Verdict: health.Silent}) {
+			t.Errorf("%s: the verdicts are %v", name, v)
+		}
+	}
+}

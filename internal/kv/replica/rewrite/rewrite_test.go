@@ -1,0 +1,49 @@
+package rewrite
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/view/viewtest"
+)
+
+// cached is the length of every value, or negative if none is in memory.
+type cached int
+
+func (c cached) Length([]byte) (int, bool) { return int(c), c >= 0 }
+
+func TestHowManyWritesALeaderTakesBeforeAnyIsApplied(t *testing.T) {
+	const offered = 1000
+	for name, c := range map[string]struct {
+		op     wire.Op
+		values cached
+		others int64 // What the node's other leaders expect.
+		want   int
+	}{
+		"plain writes":               {wire.Put, -1, 0, offered},
+		"rewrites of short values":   {wire.Append, 10, 0, offered},
+		"rewrites of long values":    {wire.Append, wire.MaxValueBytes, 0, maxRewriteBytes / wire.MaxValueBytes},
+		"rewrites of unknown values": {wire.Append, -1, 0, maxRewriteBytes / wire.MaxValueBytes},
+		"one, however busy the node": {wire.Append, 10, 2 * maxRewriteBytes, 1},
+	} {
+		r, req := viewtest.New(t, viewtest.Voters()), &wire.Request{Op: c.op, Key: []byte("k")}
+		var node atomic.Int64
+		node.Store(c.others)
+		w, taken := NewLedger(&r.Leader, c.values, &node), 0
+		for ; taken < offered && !w.Refuses(new(Draft), req); taken++ {
+			var d Draft
+			w.AddTo(&d, req)
+			r.Append(1)
+			w.Proposed(&d)
+		}
+		if taken != c.want || w.Delays(new(Draft), req, r.Time) != (taken < offered) || w.Delays(new(Draft), req, r.Time.Add(-rewriteWait)) {
+			t.Errorf("%s: %d were taken, or the next waits wrongly", name, taken)
+		}
+		r.Apply()
+		w.Applied(0)
+		if left := node.Load() - c.others; left != 0 || w.Refuses(new(Draft), req) {
+			t.Errorf("%s: %d bytes are still counted", name, left)
+		}
+	}
+}
