@@ -136,7 +136,8 @@ func (j *Judge) Commits() health.Verdict { return j.commits }
 func (j *Judge) Prefetch() uint64 {
 	sum := uint64(j.commits)
 	for i := range j.voters {
-		sum += uint64(j.voters[i].id) + uint64(j.voters[i].comebacks)
+		h := &j.voters[i]
+		sum += uint64(h.id) + uint64(h.sent) + uint64(h.comebacks)
 	}
 	return sum
 }
