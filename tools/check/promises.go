@@ -135,7 +135,7 @@ var signs = []struct{ pattern, breaks string }{
 	{`voters are replaced|declared dead`, "D21"},
 	{`^even, but|^even: `, "B8 D19 D34"},
 	{`^drover wait|no node is marked slow|every node is live`, "B8 D19"},
-	{`^/readyz passes on a node that cannot vote`, "D48"},
+	{`in doubt, /readyz`, "D48"},
 	{`/readyz`, "D35"},
 	{`^replica ID`, "B7 D18"},
 	{`exited by itself|did not exit|^verify: signal: killed`, "D47"},

@@ -68,7 +68,8 @@ func (r *run) expectWaitNamed(doubted, missing *node) {
 	})
 }
 
-// rebootWithOneDown cuts the power of B while C is down, until C returns. Then all lose power, C stays down, and the operator trusts the others.
+// rebootWithOneDown cuts the power of B while C is down, until C returns. It does so again with all up, and kills A once B is ready.
+// Then all lose power, C stays down, and the operator trusts the others.
 func rebootWithOneDown(r *run) {
 	r.diskSize = 1 << 30
 	r.found(3)
@@ -82,10 +83,14 @@ func rebootWithOneDown(r *run) {
 		time.Sleep(2 * time.Second) // Leases last 1.2 s.
 		since := r.now()
 		b.start()
+		for r.now() < since+2*time.Second && !b.ready() {
+			time.Sleep(20 * time.Millisecond)
+		}
+		r.expect(r.now() >= since+2*time.Second, "in doubt, /readyz passed before the node had waited for the missing voter")
 		r.expectWaitNamed(b, c)
+		r.within(5*time.Second, "in doubt, /readyz passes once only a node that is down is awaited", b.ready)
 		r.expectRefusals(why, r.dial(), []int{0, buckets / 2, buckets - 1}, "waiting")
 		r.expectRedisRefusals(why, a, []int{0, buckets / 2, buckets - 1}, "waiting-too")
-		r.expect(!b.ready(), "/readyz passes on a node that cannot vote")
 		b.kill() // A restart ends no doubt.
 		b.start()
 		r.expectNothingServed(why, since, 5*time.Second)
@@ -94,6 +99,13 @@ func rebootWithOneDown(r *run) {
 	})
 	r.phase("the missing node is back", func() { time.Sleep(6 * time.Second) })
 	r.settle()
+	r.phase("a node is killed as soon as a rebooted one is ready", func() {
+		r.inflict(powerCut, b)()
+		revive := r.inflict(crash, a)
+		time.Sleep(7 * time.Second)
+		revive()
+		r.settle()
+	})
 	for range 2 { // Trust counts only for the present doubt.
 		r.outage(func() {
 			r.cutPower(a, b)
