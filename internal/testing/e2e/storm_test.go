@@ -8,7 +8,7 @@ import (
 )
 
 // Without a planner every node calls others at random, and each call to a paused node times out. A node may then
-// dial each member once, and a paused one again whenever a handshake has timed out.
+// dial each member once, and a paused one again whenever a handshake has timed out. It also tries some ports.
 func TestLateAnswersMakeFewDials(t *testing.T) {
 	needsCores(t, 2)
 	const nodes, pause = 9, 10 * time.Second
@@ -33,7 +33,7 @@ func TestLateAnswersMakeFewDials(t *testing.T) {
 		n.Resume()
 	}
 	t.Logf("a node dialed %.0f times in %.0f s", during, seconds)
-	if most := nodes + 3*seconds; during > most {
+	if most := nodes + seconds; during > most {
 		t.Errorf("that is more than %.0f", most)
 	}
 	c.wait()
