@@ -84,6 +84,7 @@ Written by `go run ./tools/journal`.
 - [A slow node stops mattering](decisions/slow-nodes.md)
 - [Who sends a move's snapshot](decisions/snapshot-senders.md)
 - [Spaces, and writing behind](decisions/spaces.md)
+- [Splitting the replica by its state](decisions/splitting-the-replica.md)
 - [A write carries a time on its range's clock](decisions/stamps.md)
 - [What a write costs the event loop](decisions/thin-path.md)
 - [The status shows what was counted, and what has arrived](decisions/true-figures.md)
