@@ -46,9 +46,35 @@ func TestAge(t *testing.T) {
 	}
 }
 
+func TestAReceiptNotesTheTimeThatItsClockLoses(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		entries         int
+		passed, counted time.Duration // For each.
+		steady          ranges.Index
+		slip            time.Duration // Give or take a millisecond.
+	}{
+		"a busy range":            {50_000, ms / 10, ms / 10, 100, 0},
+		"a quiet one that creeps": {1000, 10 * time.Minute, 10*time.Minute - 600*ms, 100, 0},
+		"a short freeze":          {1, 400 * ms, 0, 100, 400 * ms},
+		"a long one":              {1, time.Minute, 0, 101, 0},
+		"a slow clock":            {70, 10 * ms, 0, 151, 190 * ms},
+	} {
+		at, reading := Moment{1, now, today}, time.Minute
+		r := Receipt{}.Then(lastWrite, reading, at)
+		for range c.entries {
+			at.Boot, reading = at.Boot.Add(c.passed), reading+c.counted
+			r = Decode(r.Then(statemachine.Position{Term: r.Term, Index: r.Index + 1}, reading.Truncate(ms), at).Encode())
+		}
+		if age := r.Age(at); age.Steady != c.steady || (age.Slip-c.slip).Abs() > ms {
+			t.Errorf("%s: steady from %d, but for %v", name, age.Steady, age.Slip)
+		}
+	}
+}
+
 func TestAPartInheritsOnlyAReceiptThatCoversTheLastWrite(t *testing.T) {
 	r := Receipt{Position: lastWrite, Clock: time.Minute, At: Moment{1, now, today}}
-	if got := r.ForPart(lastWrite); got != (Receipt{statemachine.Birth, r.Clock, r.At}) {
+	if got := r.ForPart(lastWrite); got != (Receipt{Position: statemachine.Birth, Clock: r.Clock, At: r.At}) {
 		t.Errorf("got %+v", got)
 	}
 	for _, wrote := range []statemachine.Position{{}, {Term: 5, Index: 101}, {Term: 6, Index: 90}} {
@@ -67,6 +93,11 @@ func measured(a wire.Age) wire.Age { a.Measured = true; return a }
 // lagging is from the last write's leader, but 500 s before that write.
 func lagging(length time.Duration) wire.Age {
 	return wire.Age{Term: 5, Index: 90, Clock: time.Hour - 500*time.Second, Length: length + 500*time.Second}
+}
+
+func saw(steady ranges.Index, slip time.Duration, a wire.Age) wire.Age {
+	a.Steady, a.Slip = steady, slip
+	return a
 }
 
 func outdated(a wire.Age) wire.Age { a.Term, a.Index = 4, 200; return a }
@@ -105,6 +136,9 @@ func TestResult(t *testing.T) {
 		"one boot clock is enough":             {3, []wire.Age{dated(0), measured(dated(m))}, m, true},
 		"laggards second":                      {3, []wire.Age{dated(m), lagging(m), lagging(m)}, m - time.Second, true},
 		"laggards outvote a wrong date":        {3, []wire.Age{dated(0), lagging(m), lagging(m)}, m - time.Second, true},
+		"a laggard waits for the third":        {3, []wire.Age{dated(m), lagging(m)}, m - time.Second, false},
+		"a laggard from before a freeze":       {3, []wire.Age{dated(day), saw(91, 0, dated(m)), lagging(day)}, m, true},
+		"one from before a slip":               {3, []wire.Age{dated(m), saw(90, mostSlip, dated(0)), lagging(m)}, m - time.Second - mostSlip, true},
 		"a laggard dissents":                   {3, []wire.Age{dated(0), lagging(m)}, 0, false},
 		"laggards add nothing to a boot clock": {3, []wire.Age{measured(dated(m)), measured(lagging(day)), lagging(day)}, m, true},
 		"one laggard is not enough":            {3, []wire.Age{{}, measured(lagging(m))}, none, false},

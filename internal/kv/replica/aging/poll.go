@@ -72,7 +72,7 @@ func (p *Poll) Ask(now clock.Time) (due bool, next clock.Time) {
 }
 
 // Result returns a time by which the range's clock had reached r.Clock, or clock.Never if nobody can say. It is not final
-// while a majority has yet to answer, or for a while if the answers differ and a voter that is live could settle that.
+// while a majority has yet to answer, or for a while if a voter that is live could change it.
 func (p *Poll) Result(r Range, live func(ranges.Replica) bool, now clock.Time) (since clock.Time, final bool) {
 	since = p.vouched(r)
 	if mutant.On("expiry-polls-nobody") {
@@ -81,7 +81,7 @@ func (p *Poll) Result(r Range, live func(ranges.Replica) bool, now clock.Time) (
 	if !r.Desc.Quorum(func(voter ranges.Replica) bool { return p.Heard(voter.ID) }) {
 		return since, false
 	}
-	agreed := since != clock.Never && !p.disputes(r, since) || mutant.On("expiry-settles-for-a-majority")
+	agreed := p.settles(r, since) && since != clock.Never && !p.disputes(r, since) || mutant.On("expiry-settles-for-a-majority")
 	return since, agreed || p.began != 0 && now.Sub(p.began) >= patience || !slices.ContainsFunc(r.Desc.Replicas, func(other ranges.Replica) bool {
 		return other.Role != ranges.Learner && !p.Heard(other.ID) && live(other)
 	})
@@ -104,7 +104,7 @@ func (p *Poll) vouched(r Range) clock.Time {
 	}
 	measured := since != clock.Never
 	for _, a := range p.answers {
-		t := a.since(r)
+		t := p.since(a, r)
 		if measured { // Then nothing need rest on the last leader's clock having run without a stop.
 			t = max(t, earliest)
 		}
@@ -120,14 +120,38 @@ func (p *Poll) disputes(r Range, since clock.Time) bool {
 	return slices.ContainsFunc(p.answers, func(a answer) bool { return p.seconds(a.from, r, since.Add(-agreement-1)) })
 }
 
-// seconds reports whether a voter agrees that the range's clock had reached r.Clock by t. A voter that lacks the last
-// write can, by an earlier entry of the same leader, who lost no time in between. A busy range has such voters whenever it stops.
+// seconds reports whether a voter agrees that the range's clock had reached r.Clock by t.
 func (p *Poll) seconds(id ranges.ReplicaID, r Range, t clock.Time) bool {
-	return slices.ContainsFunc(p.answers, func(a answer) bool {
-		if mutant.On("expiry-needs-last-write-everywhere") && a.position().Before(r.Wrote) {
-			return false
+	return slices.ContainsFunc(p.answers, func(a answer) bool { return a.from == id && p.since(a, r) <= t })
+}
+
+// since returns the time that a counts for, or clock.Never. A voter that lacks the last write counts by an earlier entry of the same
+// leader, less the time that any voter has seen the clock lose since. A busy range has such voters whenever it stops.
+func (p *Poll) since(a answer, r Range) clock.Time {
+	switch {
+	case !a.position().Before(r.Wrote):
+		return a.since(r)
+	case a.age.Term < r.Wrote.Term, mutant.On("expiry-needs-last-write-everywhere"):
+		return clock.Never
+	}
+	var slip time.Duration
+	for _, other := range p.answers {
+		if !a.position().Before(other.position()) || mutant.On("expiry-ignores-lost-time") {
+			continue
 		}
-		return a.from == id && a.age.Term >= r.Wrote.Term && a.since(r) <= t
+		if a.age.Index < other.age.Steady {
+			return clock.Never
+		}
+		slip = max(slip, other.age.Slip)
+	}
+	return a.since(r).Add(slip)
+}
+
+// settles reports whether since stands without the word of a voter that lacks the last write. A silent one could void that.
+func (p *Poll) settles(r Range, since clock.Time) bool {
+	knows := func(a answer) bool { return !a.position().Before(r.Wrote) && a.since(r) <= since }
+	return slices.ContainsFunc(p.answers, func(a answer) bool { return knows(a) && a.age.Measured }) || r.Desc.Quorum(func(voter ranges.Replica) bool {
+		return slices.ContainsFunc(p.answers, func(a answer) bool { return a.from == voter.ID && knows(a) })
 	})
 }
 

@@ -32,14 +32,34 @@ type Receipt struct {
 	statemachine.Position
 	Clock time.Duration
 	At    Moment
+
+	// From the entry at Steady on, the replica saw the range's clock lose no more than Slip, beside its creep. A
+	// leader that is frozen with its clock loses time and cannot tell, but its followers can.
+	Steady ranges.Index
+	Slip   time.Duration
+}
+
+// mostSlip is how much later than its reading an entry may come, for earlier ones still to count. It makes keys that much late at worst.
+const mostSlip = 500 * time.Millisecond
+
+// Then returns the receipt that follows r, for an entry that sets the range's clock to reading.
+func (r Receipt) Then(entry statemachine.Position, reading time.Duration, now Moment) Receipt {
+	next := Receipt{Position: entry, Clock: reading, At: now, Steady: entry.Index}
+	counted := reading - r.Clock
+	passed, _ := r.elapsed(now)
+	if slip := r.Slip + passed - counted - max(counted, 0)/creepShare; r != (Receipt{}) && slip <= mostSlip {
+		next.Steady, next.Slip = r.Steady, max(slip, 0)
+	}
+	return next
 }
 
 // Encode returns r as a log keeps it.
 func (r Receipt) Encode() string {
-	var room [64]byte
+	var room [96]byte
 	b := codec.AppendUint(codec.AppendUint(room[:0], r.Term), r.Index)
 	b = codec.AppendFixed(codec.AppendInt(b, r.Clock.Milliseconds()), r.At.Machine)
-	return string(codec.AppendInt(codec.AppendInt(b, r.At.Boot), r.At.Wall))
+	b = codec.AppendInt(codec.AppendInt(b, r.At.Boot), r.At.Wall)
+	return string(codec.AppendInt(codec.AppendUint(b, r.Steady), r.Slip))
 }
 
 // Decode is the inverse of Encode. It returns the zero Receipt for anything else.
@@ -49,6 +69,8 @@ func Decode(encoded string) Receipt {
 		Position: statemachine.Position{Term: codec.Uint[ranges.Term](in), Index: codec.Uint[ranges.Index](in)},
 		Clock:    time.Duration(in.Int()) * time.Millisecond,
 		At:       Moment{Machine: clock.Machine(in.Fixed()), Boot: clock.Time(in.Int()), Wall: clock.Date(in.Int())},
+		Steady:   codec.Uint[ranges.Index](in),
+		Slip:     time.Duration(in.Int()),
 	}
 	if in.Close() != nil {
 		return Receipt{}
@@ -59,16 +81,21 @@ func Decode(encoded string) Receipt {
 // Age returns what the holder of r tells a new leader. It goes by the boot clock if that is still the same one. Otherwise it
 // compares the node's wall clock with itself, so nodes need not agree on the date.
 func (r Receipt) Age(now Moment) wire.Age {
-	age := wire.Age{Term: r.Term, Index: r.Index, Clock: r.Clock}
+	age := wire.Age{Term: r.Term, Index: r.Index, Clock: r.Clock, Steady: r.Steady, Slip: r.Slip}
+	age.Length, age.Measured = r.elapsed(now)
+	age.Length = max(age.Length-clock.Precision, 0)
+	return age
+}
+
+func (r Receipt) elapsed(now Moment) (d time.Duration, measured bool) {
 	switch {
 	case r == Receipt{}:
 	case r.At.Machine == now.Machine && !mutant.On("expiry-ignores-boot-clock"), mutant.On("expiry-trusts-clock-across-reboot"):
-		age.Length, age.Measured = now.Boot.Sub(r.At.Boot), true
+		d, measured = now.Boot.Sub(r.At.Boot), true
 	case r.At.Wall.IsSet() && !mutant.On("expiry-ignores-wall-clocks"):
-		age.Length = now.Wall.Sub(r.At.Wall)
+		d = now.Wall.Sub(r.At.Wall)
 	}
-	age.Length = min(max(age.Length, clock.Precision), longest) - clock.Precision
-	return age
+	return min(max(d, 0), longest), measured
 }
 
 // ForPart returns the receipt of a range that splits off, if the last write before the split is at wrote.
@@ -77,6 +104,6 @@ func (r Receipt) ForPart(wrote statemachine.Position) Receipt {
 	if wrote == (statemachine.Position{}) || r.Before(wrote) || mutant.On("expiry-part-gets-no-receipt") {
 		return Receipt{}
 	}
-	r.Position = statemachine.Birth
+	r.Position, r.Steady, r.Slip = statemachine.Birth, 0, 0
 	return r
 }

@@ -84,7 +84,9 @@ func ReceiptAfter(entries []*raftpb.Entry, old string, term ranges.Term, now fun
 		case !ok || e.GetType() != raftpb.EntryNormal:
 		case writes.Reading == 0:
 			return "" // The range has no deadlines.
-		case at.Term < term && old != "":
+		case at.Term >= term:
+			return aging.Decode(old).Then(at, writes.Reading, now()).Encode()
+		case old != "":
 			return old // A later leader passes this entry on, perhaps after an outage that the old receipt can vouch for.
 		default:
 			return aging.Receipt{Position: at, Clock: writes.Reading, At: now()}.Encode()
