@@ -107,6 +107,7 @@ Written by `go run ./tools/journal`.
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
 - [`full` at full size](measurements/full-size.md)
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
+- [An independent check of old disks, frozen clocks and expiry](measurements/independent-check-of-disks-and-clocks.md)
 - [An independent check of founding, restores, the Redis port, recovery and upgrades](measurements/independent-check-of-founding-restores-and-upgrades.md)
 - [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
 - [An independent check](measurements/independent-check.md)
@@ -125,7 +126,6 @@ Written by `go run ./tools/journal`.
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A flood on many connections holds up another client's new sessions (open)](bugs/flood-takes-the-turns.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
-- [A key expires early after its leader was frozen, and all machines have rebooted](bugs/frozen-leader-and-a-reboot-expire-early.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
@@ -249,6 +249,7 @@ Written by `go run ./tools/journal`.
 - [The only log with the lost writes is overwritten, and nobody is told](bugs/forked-log-is-overwritten.md)
 - [A former leader's slow snapshot holds up the one that the range needs](bugs/former-leader-holds-up-a-rescue.md)
 - [A forwarded write that died with its connection waited out a second](bugs/forward-outlives-its-connection.md)
+- [A key expired early after its leader was frozen, and all machines had rebooted](bugs/frozen-leader-and-a-reboot-expire-early.md)
 - [A write applied twice if a frozen node's peers had been replaced](bugs/frozen-node-outlives-its-peers.md)
 - [A write applied twice if a frozen node's witnesses had restarted](bugs/frozen-node-outlives-its-witnesses.md)
 - [A write applied twice if a node's clock stood still while it held an attempt](bugs/frozen-node-repeats-a-write.md)
