@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -173,6 +174,9 @@ func specFlags(flags *pflag.FlagSet, spec *bench.Spec) {
 	// This measures what TLS costs, and gains no speed. It is off because the main job's figures are without TLS.
 	// Turn it on after a change to the transport. See journal/decisions/security.md.
 	flags.BoolVar(&spec.TLS, "tls", false, "secure every connection, with certificates that are made in --dir")
+	if spec.Bytes > 0 && spec.Run != "surge" { // That one divides the cores in its own way.
+		flags.IntVar(&spec.LoadCores, "load-cores", runtime.NumCPU()/4, "cores that the load has to itself, on Linux; with 0 it shares all with the nodes")
+	}
 	flags.BoolVar(&spec.Profile, "profile", false, "save CPU profiles of the nodes and of the load into --dir")
 }
 

@@ -9,14 +9,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A coreDivision gives each node cores of its own, about half of them in all, and leaves
-// the rest to this process. If there are too few, nodes share them.
+// A coreDivision gives some cores to the nodes, and leaves the rest to this process.
 type coreDivision struct {
 	all     unix.CPUSet
 	nodes   []int // Their cores.
 	perNode int
 }
 
+// reserveCores keeps so many cores for this process, and has the nodes share all others.
+func reserveCores(count int) (*coreDivision, error) {
+	d := new(coreDivision)
+	if err := unix.SchedGetaffinity(0, &d.all); err != nil || count == 0 {
+		return d, err
+	}
+	if count < 0 || count >= d.all.Count() {
+		return nil, fmt.Errorf("the load cannot have %d of %d cores to itself", count, d.all.Count())
+	}
+	d.giveFirst(d.all.Count() - count)
+	return d, nil
+}
+
+// divideCores gives each node cores of its own, about half of them in all. If there are too few, nodes share them.
 func divideCores(nodes int) (*coreDivision, error) {
 	d := new(coreDivision)
 	if err := unix.SchedGetaffinity(0, &d.all); err != nil || d.all.Count() < 2 {
@@ -24,13 +37,19 @@ func divideCores(nodes int) (*coreDivision, error) {
 	}
 	half := (d.all.Count() + 1) / 2
 	d.perNode = max(1, half/nodes)
-	for core := 0; len(d.nodes) < min(half, nodes*d.perNode); core++ {
+	d.giveFirst(min(half, nodes*d.perNode))
+	return d, nil
+}
+
+func (d *coreDivision) giveFirst(count int) {
+	for core := 0; len(d.nodes) < count; core++ {
 		if d.all.IsSet(core) {
 			d.nodes = append(d.nodes, core)
 		}
 	}
-	return d, nil
 }
+
+func (d *coreDivision) nodesCores() []int { return d.nodes }
 
 // leaveNodesCores confines this process to the other cores, until undo is called.
 func (d *coreDivision) leaveNodesCores() error { return d.leave(d.nodes) }

@@ -17,11 +17,12 @@ import (
 // A Report is the outcome of a run. Scripts read its JSON, so fields may be added
 // but not renamed.
 type Report struct {
-	Run      string `json:"run"`
-	Commit   string `json:"commit"`
-	Seed     uint64 `json:"seed"`
-	TLS      bool   `json:"tls,omitempty"`
-	Frontend string `json:"door,omitempty"`
+	Run      string  `json:"run"`
+	Commit   string  `json:"commit"`
+	Seed     uint64  `json:"seed"`
+	TLS      bool    `json:"tls,omitempty"`
+	Frontend string  `json:"door,omitempty"`
+	Machine  Machine `json:"machine,omitzero"`
 	Change
 
 	WritesPerS float64 `json:"writes_per_s"` // Offered, and so also answered unless Failed.
@@ -172,6 +173,7 @@ func (r *Report) Print(w io.Writer) {
 	if r.Ranges > 0 {
 		fmt.Fprintf(w, ": %d to %d nodes, %d ranges, %.2f GB", r.Nodes[0], r.Nodes[1], r.Ranges, float64(r.Bytes)/1e9)
 	}
+	r.Machine.print(w)
 	fmt.Fprint(w, "\n\n")
 	if len(r.Phases) > 0 {
 		printPhases(w, r.Phases)
@@ -211,15 +213,15 @@ func (r *Report) Print(w io.Writer) {
 
 func (r *Report) printWindows(w io.Writer) {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(t, "ms\tseconds\twrites/s\treads/s\twrite p50\tp99\tp99.9\tmax\tworst 10 s\thot p99\tread p50\tp99\tstall\tlag p99\t")
+	fmt.Fprintln(t, "ms\tseconds\twrites/s\treads/s\twrite p50\tp99\tmedian second's\tp99.9\tmax\tworst 10 s\thot p99\tread p50\tp99\tstall\tlag p99\t")
 	names := []string{"first 30 s", "before", "until 9/10 moved", "until even", "after"}
 	if r.NineTenths.Seconds == 0 {
 		names[3] = "during"
 	}
 	for i, x := range []tally.Window{r.ColdStart, r.Before, r.NineTenths, r.UntilEven, r.after} {
 		if x.Seconds > 0 {
-			fmt.Fprintf(t, "%s\t%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t\n", names[i],
-				x.Seconds, x.WritesPerS, x.ReadsPerS, x.WriteP50Ms, x.WriteP99Ms, x.WriteP999Ms, x.WriteMaxMs,
+			fmt.Fprintf(t, "%s\t%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t\n", names[i],
+				x.Seconds, x.WritesPerS, x.ReadsPerS, x.WriteP50Ms, x.WriteP99Ms, x.MedianSecondMs, x.WriteP999Ms, x.WriteMaxMs,
 				x.Worst10sMs, x.HotP99Ms, x.ReadP50Ms, x.ReadP99Ms, x.StallMs, x.LagP99Ms)
 		}
 	}

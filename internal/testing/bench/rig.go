@@ -28,6 +28,7 @@ type rig struct {
 	watcher
 	spec      Spec
 	cluster   *localcluster.Cluster
+	reserved  *coreDivision // The load's cores, and the nodes'.
 	client    *client.Client
 	layout    workload.Layout
 	driver    *load.Driver
@@ -55,6 +56,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	defer probe.Stop()
 
 	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS, Frontend: spec.Frontend, oneMachine: true}
+	report.Machine = r.machine()
 	watched, cancel := r.untilCrash(ctx)
 	defer cancel()
 	err = run(r, watched, report)
@@ -74,6 +76,8 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 		if r.side != nil {
 			r.side.Stop()
 		}
+		r.loop.Stop()
+		r.reserved.undo()
 		result := r.loop.Finish(watched, spec.Dir, r.progress)
 		report.addLoads(r.steadyFrom, result)
 		if r.side != nil {
@@ -98,11 +102,16 @@ func (r *rig) start(ctx context.Context) (err error) {
 	if entries, _ := os.ReadDir(r.spec.Dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; a run needs a directory of its own", r.spec.Dir)
 	}
+	r.reserved, err = reserveCores(r.spec.LoadCores)
+	if err != nil {
+		return err
+	}
 	r.stage(fmt.Sprintf("starting %d nodes", r.spec.Nodes))
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
 	opts := localcluster.Options{
 		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags, TLS: r.spec.TLS,
+		Cores: r.reserved.nodesCores(),
 	}
 	if r.spec.ReadDelay > 0 {
 		opts.Flags = append(slices.Clip(opts.Flags), "--read-delay", r.spec.ReadDelay.String())
@@ -138,6 +147,7 @@ func (r *rig) attachProxy(n *localcluster.Node, isCut func(addr string) bool) er
 
 // close keeps the logs, and deletes the data.
 func (r *rig) close() {
+	r.reserved.undo()
 	r.client.Close()
 	for _, pool := range r.frontends {
 		pool.Close()
@@ -199,6 +209,9 @@ func (r *rig) steady(ctx context.Context) (view, time.Time, error) {
 	}
 	start, err := r.look(ctx)
 	if err != nil {
+		return view{}, time.Time{}, err
+	}
+	if err := r.reserved.leaveNodesCores(); err != nil {
 		return view{}, time.Time{}, err
 	}
 	r.loop = r.driver.Start(r.spec.Rates)

@@ -40,6 +40,7 @@ type Spec struct {
 	NodeFlags []string
 	ReadDelay time.Duration // Added to every read of a data file. Only drover-lab's nodes can do that.
 	TLS       bool
+	LoadCores int  // How many cores the load has to itself, on Linux. With none, it shares all with the nodes.
 	Profile   bool // Save CPU profiles. Taking them costs a little latency.
 
 	// NewFaultProxy is needed by failover and starve, whose nodes must be drover-lab's. It is

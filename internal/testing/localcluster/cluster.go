@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,9 @@ type Options struct {
 	// Peak is the most nodes that will run at once, if more than Nodes. Cores
 	// and memory are shared out among that many.
 	Peak int
+
+	// Cores confines the nodes to these, on Linux. If it is empty, they have those of this process.
+	Cores []int
 
 	// Prepare may change a node's fields before its first start, for example
 	// to have it advertise a proxy.
@@ -250,7 +254,7 @@ func (c *Cluster) Close() error {
 // procs is each node's GOMAXPROCS. Given every core, each of many processes
 // would keep threads spinning in search of work, and delay all the others.
 func (c *Cluster) procs() int {
-	cores := runtime.GOMAXPROCS(0)
+	cores := cmp.Or(len(c.opts.Cores), runtime.GOMAXPROCS(0))
 	return min(cores, max(2, 2*cores/c.peak()))
 }
 

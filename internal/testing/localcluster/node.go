@@ -76,7 +76,7 @@ func (n *Node) Start() error {
 	if _, err := cmd.StdinPipe(); err != nil {
 		return err
 	}
-	if err := cmd.Start(); err != nil {
+	if err := startOn(n.cluster.opts.Cores, cmd); err != nil {
 		return fmt.Errorf("start %v: %w", n, err)
 	}
 	p := &process{cmd: cmd, done: make(chan struct{})}

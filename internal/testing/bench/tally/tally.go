@@ -6,6 +6,7 @@ package tally
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -143,6 +144,9 @@ type Window struct {
 	ReadP99Ms   float64 `json:"read_p99_ms"`
 	ReadP999Ms  float64 `json:"read_p999_ms"`
 
+	// MedianSecondMs is the median of the seconds' own write p99. A few bad seconds decide WriteP99Ms, but not this.
+	MedianSecondMs float64 `json:"median_second_write_p99_ms"`
+
 	StallMs    float64 `json:"longest_stall_ms"`
 	StallRange int     `json:"stall_range"` // Counting from 0 in key order, as preloaded.
 	LagP99Ms   float64 `json:"lag_p99_ms"`
@@ -165,7 +169,7 @@ func (s Series) Window(from, to int64) Window {
 		WritesPerS: math.Round(float64(sum.Writes.count()+sum.Hot.count()) / length),
 		ReadsPerS:  math.Round(float64(sum.Reads.count()) / length),
 		WriteP50Ms: sum.Writes.ms(50), WriteP99Ms: sum.Writes.ms(99), WriteP999Ms: sum.Writes.ms(99.9), WriteMaxMs: sum.Writes.ms(100),
-		Worst10sMs: s.worstWriteP99(from, to), HotP99Ms: sum.Hot.ms(99),
+		Worst10sMs: s.worstWriteP99(from, to), MedianSecondMs: s.medianWriteP99(from, to), HotP99Ms: sum.Hot.ms(99),
 		ReadP50Ms: sum.Reads.ms(50), ReadP99Ms: sum.Reads.ms(99), ReadP999Ms: sum.Reads.ms(99.9),
 		StallMs: Round(sum.Stall.Seconds() * 1000), StallRange: sum.StallRange, LagP99Ms: sum.Lag.ms(99),
 		RefusedPerS: math.Ceil(float64(sum.Refused.count()) / length), RefusalP99Ms: sum.Refused.ms(99),
@@ -193,6 +197,21 @@ func (s Series) SlowestMs(from, to int64) (slowest float64) {
 		}
 	}
 	return slowest
+}
+
+// medianWriteP99 leaves out seconds without writes. Of two in the middle, it takes the worse.
+func (s Series) medianWriteP99(from, to int64) float64 {
+	var each []float64
+	for unix := from; unix < to; unix++ {
+		if second := s[unix]; second != nil && second.Writes.count() > 0 {
+			each = append(each, second.Writes.ms(99))
+		}
+	}
+	if len(each) == 0 {
+		return 0
+	}
+	slices.Sort(each)
+	return each[len(each)/2]
 }
 
 // worstWriteP99 slides its window a second at a time, so that no boundary can
