@@ -59,23 +59,8 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	short := flags.Bool("short", false, "end within 8 minutes: at most 3 minutes of moves, and no hold")
 	scale := flags.Float64("scale", 1, "multiply the ranges, the data and the rates by this")
 	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
-	if (spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0) || spec.Frontend != "" {
-		flags.StringVar(&spec.Frontend, "frontend", cmp.Or(spec.Frontend, bench.FrontendNative), "how the load comes in: native or redis")
-		cli.Offer(cmd, "frontend", bench.FrontendNative, bench.FrontendRedis)
-	}
-	if spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 {
-		// This shows whether such requests slow the others, and gains no speed. It is off because they are not part of
-		// the main job. Turn it on after a change to how large values or scans are served. See journal/decisions/main-job.md.
-		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
-	}
-	if s := &spec.Starving; s.Length > 0 {
-		flags.StringSliceVar(&s.Faults, "faults", s.Faults, "stopped for so many percent of every 20 ms; syncs of 100 ms; 5% of packets lost")
-		flags.StringSliceVar(&s.Victims, "victims", s.Victims, "which kinds of node get each fault in turn")
-		flags.DurationVar(&s.Length, "length", s.Length, "how long each fault lasts")
-	}
-	if spec.Run == "deep" {
-		flags.DurationVar(&spec.ReadDelay, "read-delay", 0, "add this to every read of a data file, as a slower disk would")
-	}
+	var beside string
+	runsOwnFlags(cmd, &spec, &beside)
 	out := outputFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
@@ -99,9 +84,17 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 				restore()
 			}
 		}
-		spec.NodeFlags, spec.Settings = slices.Concat(given.NodeFlags, ownMachines(spec.Binary), args), map[string]string{}
-		maps.Copy(spec.Settings, given.Settings)
-		maps.Copy(spec.Settings, *settings)
+		all := map[string]string{}
+		maps.Copy(all, spec.Settings)
+		maps.Copy(all, *settings)
+		spec.NodeFlags, spec.Settings = slices.Concat(given.NodeFlags, ownMachines(spec.Binary), args), all
+		var few *bench.Report
+		if beside != "" {
+			few, err = bench.ReadFewClients(beside)
+			if err != nil {
+				return err
+			}
+		}
 		if spec.Dir == "" {
 			spec.Dir, err = os.MkdirTemp("", "drover-bench-")
 			if err != nil {
@@ -113,9 +106,39 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 		progress := bench.NewProgress(os.Stderr)
 		report, err := bench.Run(cmd.Context(), spec, progress.Show)
 		progress.Close()
+		if err == nil && few != nil {
+			report.CompareCrowd(few)
+		}
 		return out.print(report, err)
 	}
 	return cmd
+}
+
+// runsOwnFlags adds the flags that only some runs have.
+func runsOwnFlags(cmd *cobra.Command, spec *bench.Spec, beside *string) {
+	flags := cmd.Flags()
+	undisturbedGrowth := spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 && spec.Clients == 0 && len(spec.Zones) == 0
+	if undisturbedGrowth || spec.Frontend != "" {
+		flags.StringVar(&spec.Frontend, "frontend", cmp.Or(spec.Frontend, bench.FrontendNative), "how the load comes in: native or redis")
+		cli.Offer(cmd, "frontend", bench.FrontendNative, bench.FrontendRedis)
+	}
+	if undisturbedGrowth {
+		// This shows whether such requests slow the others, and gains no speed. It is off because they are not part of
+		// the main job. Turn it on after a change to how large values or scans are served. See journal/decisions/main-job.md.
+		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
+	}
+	if s := &spec.Starving; s.Length > 0 {
+		flags.StringSliceVar(&s.Faults, "faults", s.Faults, "stopped for so many percent of every 20 ms; syncs of 100 ms; 5% of packets lost")
+		flags.StringSliceVar(&s.Victims, "victims", s.Victims, "which kinds of node get each fault in turn")
+		flags.DurationVar(&s.Length, "length", s.Length, "how long each fault lasts")
+	}
+	if spec.Run == "deep" {
+		flags.DurationVar(&spec.ReadDelay, "read-delay", 0, "add this to every read of a data file, as a slower disk would")
+	}
+	if spec.Clients > 0 {
+		flags.IntVar(&spec.Clients, "clients", spec.Clients, "how many clients; fewer than 1,000 share 1,000 callers")
+		flags.StringVar(beside, "beside", "", fmt.Sprintf("a `file` of what the same run printed with --clients %d, to compare write p99 with", bench.FewClients))
+	}
 }
 
 // ownMachines returns the flags that have nodes read as they would on machines of their own, if they run this program.
@@ -173,7 +196,7 @@ func specFlags(flags *pflag.FlagSet, spec *bench.Spec) {
 	flags.StringVar(&spec.Binary, "binary", "", "the `program` that the nodes run (default: this one)")
 	// This measures what TLS costs, and gains no speed. It is off because the main job's figures are without TLS.
 	// Turn it on after a change to the transport. See journal/decisions/security.md.
-	flags.BoolVar(&spec.TLS, "tls", false, "secure every connection, with certificates that are made in --dir")
+	flags.BoolVar(&spec.TLS, "tls", spec.TLS, "secure every connection, with certificates that are made in --dir")
 	if spec.Bytes > 0 && spec.Run != "surge" { // That one divides the cores in its own way.
 		flags.IntVar(&spec.LoadCores, "load-cores", runtime.NumCPU()/4, "cores that the load has to itself, on Linux; with 0 it shares all with the nodes")
 	}

@@ -98,7 +98,7 @@ func (c *Change) count(from, end view) {
 		arrived += r.Bytes * int64(len(without(nodesOf(r), old)))
 	}
 	if added := len(without(now, old)); added > 0 {
-		c.LeastMoves = len(from.ranges) * ranges.Copies * added / len(now)
+		c.LeastMoves = leastMoves(len(from.ranges), added, len(now))
 		c.NewNodeMBPerS = tally.Round(float64(arrived) / mb / float64(added) / c.SecondsToEven)
 		return
 	}
@@ -106,6 +106,9 @@ func (c *Change) count(from, end view) {
 		c.LeastMoves += len(without(nodesOf(r), now))
 	}
 }
+
+// leastMoves returns how many replicas must move to the added nodes, which are among all nodes.
+func leastMoves(rangeCount, added, nodes int) int { return rangeCount * ranges.Copies * added / nodes }
 
 func without(ids, others []ranges.NodeID) []ranges.NodeID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id ranges.NodeID) bool { return slices.Contains(others, id) })

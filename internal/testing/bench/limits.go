@@ -66,6 +66,10 @@ func (r *Report) Judge() {
 	case "full":
 		r.judgeChange(&l, 2000)
 		r.judgeGrowth(&l, 240)
+	case "crowd":
+		r.judgeCrowd(&l)
+	case "zones":
+		r.judgeMoves(&l, 1.3)
 	case "thousand":
 		r.judgeThousand(&l)
 	case "flood":
@@ -76,7 +80,7 @@ func (r *Report) Judge() {
 		l.atLeast("the least busy node's requests ÷ the mean", r.Relief.Least, 0.8)
 		l.atMost("the busiest node's requests ÷ the mean", r.Relief.Most, 1.2)
 		l.atMost("the time until the new nodes had half their requests ÷ until even", r.Relief.SecondsToHalf/r.SecondsToEven, 0.25)
-		l.atMost("the number of moves ÷ the least possible", float64(r.Moves)/float64(max(r.LeastMoves, 1)), 1.05)
+		r.judgeMoves(&l, 1.05)
 	case "deep":
 		r.judgeChange(&l, 2000)
 		l.atMost("read p99 (ms)", max(r.Before.ReadP99Ms, r.During.ReadP99Ms), 40)
@@ -123,9 +127,13 @@ func (r *Report) judgeGrowth(l *limits, maxSeconds float64) {
 	l.atMost("the time until even (s)", r.SecondsToEven, maxSeconds)
 	r.judgeLastTenth(l)
 	if least := float64(r.LeastMoves); least > 0 {
-		l.atMost("the number of moves ÷ the least possible", float64(r.Moves)/least, 1.05)
+		r.judgeMoves(l, 1.05)
 		l.atMost("the number of moves after even ÷ the least possible", float64(r.FurtherMoves)/least, 0.01)
 	}
+}
+
+func (r *Report) judgeMoves(l *limits, limit float64) {
+	l.atMost("the number of moves ÷ the least possible", float64(r.Moves)/float64(max(r.LeastMoves, 1)), limit)
 }
 
 // judgeThousand leaves latency alone, since the nodes share their machines.

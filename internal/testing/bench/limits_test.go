@@ -31,6 +31,18 @@ func TestJudge(t *testing.T) {
 		"a starved node that keeps mattering": {`never came back in "stop-25, old"`, func(r *Report) {
 			r.Run, r.Faults = "starve", []*Fault{{Name: "stop-25, old", Figures: Figures{"p99_back_s": -1}}}
 		}},
+		"a crowd that asks first": {"extra round trip (%) is 71,", func(r *Report) {
+			r.Run, r.Figures = "crowd", Figures{"clients": 1000, "extra_trip_percent": 71, "p99_over_few_clients": 1.5}
+		}},
+		"a slow crowd": {"that of 4 clients is 4,", func(r *Report) {
+			r.Run, r.Figures = "crowd", Figures{"clients": 1000}
+			r.CompareCrowd(&Report{During: tally.Window{WriteP99Ms: 2}})
+		}},
+		"a crowd beside another load": {"was not compared", func(r *Report) {
+			r.Run, r.Figures = "crowd", Figures{"clients": 1000}
+			r.CompareCrowd(&Report{WritesPerS: 5, During: tally.Window{WriteP99Ms: 8}})
+		}},
+		"a zone that is rebuilt twice": {"the least possible is 2.7,", func(r *Report) { r.Run, r.Moves = "zones", 2700 }},
 		"a slow failover": {`after "kill"`, func(r *Report) {
 			r.Run, r.Faults = "failover", []*Fault{{Name: "kill", Figures: Figures{"all_answer_s": 2.5}}}
 		}},

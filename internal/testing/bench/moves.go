@@ -22,18 +22,37 @@ func (r *rig) cpuBefore(from view, began time.Time) CPU {
 }
 
 func (r *rig) grow(ctx context.Context, report *Report) error {
-	added := r.spec.NodesEnd - r.spec.Nodes
-	if added < 1 {
-		return errors.New("the run must end with more nodes than it starts with")
-	}
-	from, began, err := r.steady(ctx)
+	from, began, err := r.steadyToGrow(ctx)
 	if err != nil {
 		return err
 	}
+	return r.growFrom(ctx, report, from, began, func() error { return nil })
+}
+
+func (r *rig) steadyToGrow(ctx context.Context) (view, time.Time, error) {
+	if r.spec.NodesEnd <= r.spec.Nodes {
+		return view{}, time.Time{}, errors.New("the run must end with more nodes than it starts with")
+	}
+	return r.steady(ctx)
+}
+
+// awaitMoves returns once so many moves have ended since from.
+func (r *rig) awaitMoves(ctx context.Context, from view, count int) error {
+	return retry(ctx, r.spec.EvenTimeout, func(ctx context.Context) error {
+		status, err := r.admin.Status(ctx)
+		if ended := (view{status: status}).moves() - from.moves(); err == nil && ended < count {
+			err = fmt.Errorf("only %d moves have ended, of the first %d", ended, count)
+		}
+		return err
+	})
+}
+
+// growFrom adds the nodes, calls disturb, and follows the cluster until it is even.
+func (r *rig) growFrom(ctx context.Context, report *Report, from view, began time.Time, disturb func() error) error {
 	r.stage(fmt.Sprintf("growing from %d to %d nodes", r.spec.Nodes, r.spec.NodesEnd))
 	joining, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	joined, err := r.cluster.Add(joining, added)
+	joined, err := r.cluster.Add(joining, r.spec.NodesEnd-r.spec.Nodes)
 	if err != nil {
 		return err
 	}
@@ -41,6 +60,9 @@ func (r *rig) grow(ctx context.Context, report *Report) error {
 		return err
 	}
 	r.profile(ctx, "during", 2*time.Second, r.spec.EvenTimeout)
+	if err := disturb(); err != nil {
+		return err
+	}
 	change, err := r.followWithHotMove(ctx, from, began, r.goal(r.spec.NodesEnd))
 	report.setChange(change)
 	report.CPUBefore = r.cpuBefore(from, began)
@@ -76,7 +98,7 @@ func (r *rig) shrink(ctx context.Context, report *Report) error {
 
 func (r *rig) loseOne(ctx context.Context, report *Report) error {
 	const deadAfter = 10 * time.Second
-	if err := r.configure(ctx, map[string]string{"dead-after": deadAfter.String()}); err != nil {
+	if err := r.configure(ctx, map[string]string{deadAfterSetting: deadAfter.String()}); err != nil {
 		return err
 	}
 	// A request counts in the second when it was due. Those of the drain's last instant

@@ -26,6 +26,8 @@ const (
 	metricMessages  = "drover_messages_sent_total"
 	metricSnapshots = "drover_snapshots_sent_total"
 	metricControl   = "drover_control_sent_bytes_total"
+	metricServed    = "drover_request_duration_seconds_count"
+	metricUnserved  = "drover_requests_unserved_total"
 	metricLogBytes  = "drover_log_disk_bytes"
 )
 
@@ -91,6 +93,15 @@ func (r *rig) gauge(ctx context.Context, name string) (map[int]float64, error) {
 		}
 	}
 	return values, nil
+}
+
+// total returns the sum of a metric over all running nodes.
+func (r *rig) total(ctx context.Context, name string) (sum float64, err error) {
+	values, err := r.gauge(ctx, name)
+	for _, value := range values {
+		sum += value
+	}
+	return sum, err
 }
 
 // counter starts counting, and returns a function that tells how much a metric

@@ -30,6 +30,7 @@ type rig struct {
 	cluster   *localcluster.Cluster
 	reserved  *coreDivision // The load's cores, and the nodes'.
 	client    *client.Client
+	clients   *load.Crowd // Only in crowd.
 	layout    workload.Layout
 	driver    *load.Driver
 	loop      *load.Loop
@@ -111,7 +112,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 	defer cancel()
 	opts := localcluster.Options{
 		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags, TLS: r.spec.TLS,
-		Cores: r.reserved.nodesCores(),
+		Cores: r.reserved.nodesCores(), Zones: r.spec.Zones,
 	}
 	if r.spec.ReadDelay > 0 {
 		opts.Flags = append(slices.Clip(opts.Flags), "--read-delay", r.spec.ReadDelay.String())
@@ -123,7 +124,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.client, err = client.Dial(starting, r.cluster.Addrs(), client.WithTLS(r.cluster.Keys().Dialing()))
+	r.client, err = r.dial(starting)
 	if err != nil {
 		return errors.Join(err, r.cluster.Close())
 	}
@@ -131,6 +132,10 @@ func (r *rig) start(ctx context.Context) (err error) {
 	r.followCluster(r.admin)
 	r.update(func(f *Frame) { f.Dashboard = r.cluster.Node(0).URL() })
 	return nil
+}
+
+func (r *rig) dial(ctx context.Context) (*client.Client, error) {
+	return client.Dial(ctx, r.cluster.Addrs(), client.WithTLS(r.cluster.Keys().Dialing()))
 }
 
 // attachProxy lets the run decide a node's faults, from the node's next start. See Spec.NewFaultProxy.
@@ -157,6 +162,9 @@ func (r *rig) close() {
 	}
 	if r.loop != nil {
 		r.loop.Stop()
+	}
+	if r.clients != nil {
+		r.clients.Close()
 	}
 	_ = r.cluster.Close() // It fails only to delete a directory of its own, and has none.
 	for _, n := range r.cluster.Nodes() {
@@ -263,7 +271,7 @@ func (r *rig) fill(ctx context.Context) (err error) {
 	if err := r.driver.Preload(ctx, r.progress); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.useFrontend(ctx), r.fillMix(ctx)); err != nil {
+	if err := cmp.Or(r.useFrontend(ctx), r.useCrowd(ctx), r.fillMix(ctx)); err != nil {
 		return err
 	}
 	if _, err := r.settle(ctx, "evening out the data"); err != nil {

@@ -31,6 +31,8 @@ type Spec struct {
 	Counter  workload.Rates // Increments and reads of the busy key of hotkey.
 
 	Starving Starving // Only for starve.
+	Clients  int      // Only for crowd.
+	Zones    []string // Only for zones. They are dealt to the nodes in turn.
 
 	Before time.Duration // Steady load before anything changes. Its last minute is "before".
 	Timing
@@ -74,6 +76,8 @@ type Kind struct {
 
 const mb = 1_000_000
 
+const deadAfterSetting = "dead-after"
+
 // Kinds returns the runs.
 func Kinds() []Kind {
 	grow := Spec{
@@ -101,6 +105,13 @@ func Kinds() []Kind {
 	relief := grow
 	relief.Run, relief.SmallTable, relief.Rates.Hot = "relief", true, 0
 
+	crowd := grow
+	crowd.Run, crowd.Clients, crowd.TLS, crowd.Rates = "crowd", 1000, true, grow.Rates.Times(0.5)
+
+	zones := grow
+	zones.Run, zones.NodesEnd, zones.Zones, zones.Rates = "zones", 9, []string{"a", "b", "c"}, crowd.Rates
+	zones.Settings = map[string]string{deadAfterSetting: "5m"}
+
 	shrink := grow
 	shrink.Run, shrink.Nodes, shrink.NodesEnd = "shrink", 10, 7
 
@@ -126,6 +137,8 @@ func Kinds() []Kind {
 		{"Add nodes to a cluster of few, large ranges", flood, (*rig).grow},
 		{"Add nodes where a few small ranges take most requests", relief, (*rig).grow},
 		{"Add nodes to a cluster whose data is far larger than its caches", deep, (*rig).grow},
+		{"Add nodes under a thousand clients, which all restart meanwhile", crowd, (*rig).crowd},
+		{"Add nodes in three zones, and lose one zone for a while", zones, (*rig).zones},
 		{"Move all replicas of one large, hot range", chase, (*rig).chase},
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},
@@ -139,6 +152,9 @@ func Kinds() []Kind {
 // Shorten makes a run end within 8 minutes, for comparing two commits.
 func (s *Spec) Shorten() {
 	s.Timing = Timing{EvenTimeout: 3 * time.Minute}
+	if len(s.Zones) > 0 {
+		s.Settings = map[string]string{deadAfterSetting: "40s"}
+	}
 }
 
 // Scale multiplies the ranges, the data and the rates by f. Runs with a large hot

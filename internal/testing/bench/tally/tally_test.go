@@ -94,3 +94,13 @@ func TestStall(t *testing.T) {
 		t.Errorf("got %+v", w)
 	}
 }
+
+func TestOneBadSecondLeavesTheMedianSecondAlone(t *testing.T) {
+	r := NewRecorder(time.Unix(100, 0), 1)
+	for second, latency := range []time.Duration{2 * ms, 900 * ms, 4 * ms, 3 * ms, 5 * ms} {
+		request(r, workload.Write, time.Duration(second)*time.Second, latency, false)
+	}
+	w := r.Series(0).Window(100, 110)
+	near(t, "the pooled p99", w.WriteP99Ms, 900)
+	near(t, "the median second's", w.MedianSecondMs, 4)
+}
