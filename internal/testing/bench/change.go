@@ -34,6 +34,8 @@ type Change struct {
 	HeldSeconds   float64 `json:"held_seconds"`
 	// The nodes that were not held to their shares while it had to stay even, and why.
 	Excused []string `json:"excused,omitempty"`
+	// How often a node came to count as slow, from the start of the watching until the end of the hold.
+	CalledSlow int `json:"called_slow,omitempty"`
 	// A new node's mean final bytes over the time until even.
 	NewNodeMBPerS float64 `json:"new_node_mb_per_s,omitempty"`
 
@@ -73,7 +75,7 @@ func (w *watcher) follow(ctx context.Context, from view, began time.Time, g goal
 		return nil, err
 	}
 	c.Ended, c.SecondsToEven = end.at.Unix()+1, tally.Round(end.at.Sub(began).Seconds())
-	c.Excused = end.excused
+	c.Excused, c.CalledSlow = end.excused, w.calledSlow()
 	c.Nodes, c.Ranges = [2]int{len(from.live()), len(end.live())}, len(end.ranges)
 	c.Moves, c.Abandoned = end.moves()-from.moves(), end.status.Moves.Abandoned-from.status.Moves.Abandoned
 	c.FurtherMoves, c.HeldSeconds = last.moves()-end.moves(), tally.Round(last.at.Sub(end.at).Seconds())

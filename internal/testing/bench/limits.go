@@ -9,8 +9,8 @@ import (
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
 )
 
-// This file holds each run's limits: those that one run can judge by itself, without
-// the floor or another commit beside it. They are limits on wall-clock speed, so only
+// This file holds each run's limits: those that one run can judge without
+// another commit beside it. They are limits on wall-clock speed, so only
 // the bench command applies them. The demo and the tests do not.
 
 // ErrMissed is the verdict on a run whose answers were right, but which missed a limit.
@@ -66,6 +66,8 @@ func (r *Report) Judge() {
 	case "full":
 		r.judgeChange(&l, 2000)
 		r.judgeGrowth(&l, 240)
+	case "quarter":
+		r.judgeQuarter(&l)
 	case "crowd":
 		r.judgeCrowd(&l)
 	case "zones":
@@ -130,6 +132,21 @@ func (r *Report) judgeGrowth(l *limits, maxSeconds float64) {
 		r.judgeMoves(l, 1.05)
 		l.atMost("the number of moves after even ÷ the least possible", float64(r.FurtherMoves)/least, 0.01)
 	}
+}
+
+// judgeQuarter counts the cold start too, for refusals and for the slowest request.
+func (r *Report) judgeQuarter(l *limits) {
+	if r.Floor.WriteP99Ms > 0 && r.Floor.ReadP99Ms > 0 {
+		l.atMost("write p99 during ÷ the floor's", r.During.WriteP99Ms/r.Floor.WriteP99Ms, 2)
+		l.atMost("read p99 during ÷ the floor's", r.During.ReadP99Ms/r.Floor.ReadP99Ms, 1.5)
+	} else {
+		l.misses = append(l.misses, "the latencies were not compared with the floor's: see --floor-write-p99 and --floor-read-p99")
+	}
+	l.atMost("the number of refusals", float64(r.Refusals), 0)
+	l.atMost("the slowest request (ms)", r.series.SlowestMs(r.series.Bounds()), 1000)
+	l.atMost("the time until even (s)", r.SecondsToEven, 120)
+	l.atMost("the number of times that a node was called slow", float64(r.CalledSlow), 5)
+	r.judgeMoves(l, 1.05)
 }
 
 func (r *Report) judgeMoves(l *limits, limit float64) {

@@ -43,6 +43,10 @@ func TestJudge(t *testing.T) {
 			r.CompareCrowd(&Report{WritesPerS: 5, During: tally.Window{WriteP99Ms: 8}})
 		}},
 		"a zone that is rebuilt twice": {"the least possible is 2.7,", func(r *Report) { r.Run, r.Moves = "zones", 2700 }},
+		"quarter without the floor":    {"not compared with the floor's", func(r *Report) { r.Run = "quarter" }},
+		"quarter far over the floor": {"write p99 during ÷ the floor's is 4,", func(r *Report) {
+			r.Run, r.Floor.WriteP99Ms, r.Floor.ReadP99Ms = "quarter", 2, 1
+		}},
 		"a slow failover": {`after "kill"`, func(r *Report) {
 			r.Run, r.Faults = "failover", []*Fault{{Name: "kill", Figures: Figures{"all_answer_s": 2.5}}}
 		}},

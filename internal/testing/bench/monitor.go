@@ -2,10 +2,13 @@ package bench
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
@@ -106,6 +109,22 @@ func (m *monitor) logSyncs() map[int64]float64 {
 		}
 	}
 	return longest
+}
+
+// calledSlow returns how often a node has been seen slow that was not when last seen.
+func (m *monitor) calledSlow() (times int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	slow := map[ranges.NodeID]bool{}
+	for _, unix := range slices.Sorted(maps.Keys(m.cpu)) {
+		for _, n := range m.cpu[unix] {
+			if n.Slow && !slow[n.ID] {
+				times++
+			}
+			slow[n.ID] = n.Slow
+		}
+	}
+	return times
 }
 
 // pass lets d go by, as a stage.

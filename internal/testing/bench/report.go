@@ -44,6 +44,12 @@ type Report struct {
 	Phases          []*Phase     `json:"phases,omitempty"`
 	SlowSeconds     *SlowSeconds `json:"slow_seconds,omitempty"`
 
+	// Floor is what tools/floor measured on the same machines, if the report was told.
+	Floor struct {
+		WriteP99Ms float64 `json:"write_p99_ms"`
+		ReadP99Ms  float64 `json:"read_p99_ms"`
+	} `json:"floor,omitzero"`
+
 	// windows.go defines these.
 	ColdStart  tally.Window `json:"cold_start,omitzero"`
 	NineTenths tally.Window `json:"until_nine_tenths,omitzero"`
@@ -246,6 +252,9 @@ func (r *Report) printChange(w io.Writer) {
 	if r.Even {
 		fmt.Fprintf(w, "Even after %v s and %d moves (%d abandoned; the least possible is %d), then %d more in %.0f s.\n",
 			r.SecondsToEven, r.Moves, r.Abandoned, r.LeastMoves, r.FurtherMoves, r.HeldSeconds)
+	}
+	if r.CalledSlow > 0 {
+		fmt.Fprintf(w, "%d times a node was called slow.\n", r.CalledSlow)
 	}
 	for _, excuse := range r.Excused {
 		fmt.Fprintf(w, "Excused from being even: %s.\n", excuse)
