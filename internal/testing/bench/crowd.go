@@ -15,7 +15,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
-	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
 // This file has the run whose load comes from many clients.
@@ -42,9 +41,19 @@ func (r *rig) useCrowd(ctx context.Context) (err error) {
 		return c, err
 	}, r.progress)
 	if err == nil {
-		r.driver, err = load.Open(ctx, r.clients, workload.Whole, r.progress)
+		r.driver.SendThrough(r.clients)
 	}
 	return err
+}
+
+// dismissCrowd leaves the read-back to the one client that never restarted, so that it is made
+// even if the others could not come back. The load must have stopped.
+func (r *rig) dismissCrowd() {
+	if r.clients != nil {
+		r.clients.Close()
+		r.clients = nil
+		r.driver.SendThrough(load.Native(r.client))
+	}
 }
 
 // crowd is grow, with all clients restarted once a quarter of the moves are done.

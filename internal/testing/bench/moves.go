@@ -61,6 +61,7 @@ func (r *rig) growFrom(ctx context.Context, report *Report, from view, began tim
 	}
 	r.profile(ctx, "during", 2*time.Second, r.spec.EvenTimeout)
 	if err := disturb(); err != nil {
+		report.Began, report.Ended = began.Unix(), time.Now().Unix()
 		return err
 	}
 	change, err := r.followWithHotMove(ctx, from, began, r.goal(r.spec.NodesEnd))

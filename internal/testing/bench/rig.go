@@ -78,6 +78,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 			r.side.Stop()
 		}
 		r.loop.Stop()
+		r.dismissCrowd()
 		r.reserved.undo()
 		result := r.loop.Finish(watched, spec.Dir, r.progress)
 		report.addLoads(r.steadyFrom, result)
@@ -163,9 +164,7 @@ func (r *rig) close() {
 	if r.loop != nil {
 		r.loop.Stop()
 	}
-	if r.clients != nil {
-		r.clients.Close()
-	}
+	r.dismissCrowd()
 	_ = r.cluster.Close() // It fails only to delete a directory of its own, and has none.
 	for _, n := range r.cluster.Nodes() {
 		os.RemoveAll(n.Dir)
