@@ -70,7 +70,7 @@ func valueSeen(read *lincheck.Op) string {
 	return read.Got
 }
 
-// checkExpiry finds the keys that were seen after a second and 2.1% more than their time to live.
+// checkExpiry finds the keys that were seen after a second and 0.1% more than their time to live.
 // A change of leader may lose time, so it counts from the first answer after the last one.
 // It also returns how many keys were seen to expire.
 func checkExpiry(ops []lincheck.Op, elections []election) (found []Violation, expired int) {

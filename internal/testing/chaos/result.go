@@ -20,7 +20,7 @@ const (
 	Fenced       Promise = "no removed replica leads or serves, and no replica ID comes back"
 	Heals        Promise = "when faults stop, load evens out and all replicas are equal"
 	Truthful     Promise = "status never says healthy while a range has been silent for 10 s"
-	Expires      Promise = "no key outlives its time by over a second and 2.1%, under one leader"
+	Expires      Promise = "no key outlives its time by over a second and 0.1%, under one leader"
 	Survives     Promise = "no node crashes, and only spoiled disks are given up"
 	Upgrades     Promise = "two versions agree, and nothing new is used until no old node remains"
 )

@@ -43,6 +43,9 @@ func (n *node) judgeStart(log *raftlog.Log) bool {
 		return false
 	}
 	if len(history) > 0 && !n.token.Names(history) && len(c.nodes) > 1 {
+		if n.token.Begun && !n.wasPutBack { // Or the check of availability would excuse it.
+			c.violated(Available, "%v starts in doubt, although it has kept its disk and its token", n.id)
+		}
 		c.count("start-in-doubt")
 		// Doubt would hide many a bug in what a power cut leaves of a disk, so a sound one is sometimes trusted.
 		n.doubted = !n.vouchedFor && (n.wasPutBack || !c.noisy || c.chance(0.7))

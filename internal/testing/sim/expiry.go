@@ -57,6 +57,7 @@ func (w *workload) withExpiry(req wire.Request) wire.Request {
 type office struct {
 	at   time.Duration
 	desc *ranges.Descriptor
+	node *node
 }
 
 // noteOffices looks for leaders that have begun to serve on p.
@@ -64,7 +65,7 @@ func (l *ledger) noteOffices(p *process) {
 	for _, id := range p.local {
 		if term, serves := p.store.Leads(id); serves && l.byID[id].servedTerm < term {
 			l.byID[id].servedTerm = term
-			l.offices = append(l.offices, office{l.c.now, l.byID[id].latest()})
+			l.offices = append(l.offices, office{l.c.now, l.byID[id].latest(), p.node})
 		}
 	}
 }
@@ -97,13 +98,18 @@ func (c *cluster) expiry(l life, key string, by time.Duration) lincheck.Op {
 // lose time, so this counts from the last such one. Scripts check how much is lost.
 func (c *cluster) overdue(l life, key string, op *lincheck.Op) bool {
 	since := l.setUpTo
+	var leaders []*node // From that one on. Only their clocks can hold the key up.
 	for _, o := range c.ledger.offices {
-		if o.at <= op.Return && c.outage.excuses(o.at) && holds(o.desc, []byte(key)) {
-			since = max(since, o.at)
+		if o.at > op.Return || !holds(o.desc, []byte(key)) {
+			continue
 		}
+		if c.outage.excuses(o.at) {
+			since, leaders = max(since, o.at), nil
+		}
+		leaders = append(leaders, o.node)
 	}
 	creep := l.ttl / 1e6 * time.Duration(crystalPPM+max(c.profile.driftPPM, crystalPPM))
-	return l.ttl > 0 && op.Call > since+l.ttl+creep+creep/50+c.mostLost(since, op.Call)+time.Second
+	return l.ttl > 0 && op.Call > since+l.ttl+creep+creep/50+c.mostLost(leaders, since, op.Call)+time.Second
 }
 
 // after returns what req makes of l, and its answer. Whether one deadline is later than another

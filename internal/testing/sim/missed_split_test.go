@@ -151,7 +151,7 @@ func TestAPartThatIsBornFromACopiedLeftoverDecidesNothingAlone(t *testing.T) {
 		crash n2`)
 	putBack()
 	out := s.run(`drop range=r3
-		crash n1 n3
+		crash n1 n3 trusted
 		start n1 n3
 		wait 5s
 		start n2

@@ -83,6 +83,8 @@ func (c *cluster) untidy() string {
 	for _, n := range c.nodes {
 		switch p := n.process; {
 		case p == nil:
+		case p.doubted:
+			return fmt.Sprintf("%v is still in doubt", n.id)
 		case p.holdsZombie():
 			return fmt.Sprintf("%v keeps a removed replica", n.id)
 		case p.store.Stats().Waiting > 0:

@@ -90,12 +90,18 @@ func (p *process) endFreeze() {
 func (n *node) slewed() bool { return len(n.rates) > 0 }
 
 // A slowSpell is a time in which some node's clock loses time. The keys of the ranges that it leads age no faster.
-type slowSpell struct{ from, until time.Duration }
+type slowSpell struct {
+	node        *node
+	ppm         int64
+	from, until time.Duration
+}
 
-// mostLost returns how much time the nodes' clocks may have lost between two moments.
-func (c *cluster) mostLost(from, until time.Duration) (lost time.Duration) {
+// mostLost returns how much time the clocks of some nodes may have lost between two moments.
+func (c *cluster) mostLost(nodes []*node, from, until time.Duration) (lost time.Duration) {
 	for _, s := range c.slowSpells {
-		lost += max(min(s.until, until)-max(s.from, from), 0)
+		if slices.Contains(nodes, s.node) {
+			lost += max(min(s.until, until)-max(s.from, from), 0) / 1000 * time.Duration(s.ppm) / 1000
+		}
 	}
 	return lost
 }
@@ -105,7 +111,7 @@ func (n *node) slowClockBy(ppm int64) (restore func()) {
 	if len(n.rates) == 0 {
 		n.rates = []int64{n.gainPPM}
 	}
-	spell := &slowSpell{from: n.c.now, until: forever}
+	spell := &slowSpell{node: n, ppm: ppm, from: n.c.now, until: forever}
 	n.rates, n.c.slowSpells = append(n.rates, -ppm), append(n.c.slowSpells, spell)
 	set()
 	return func() {
