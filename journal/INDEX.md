@@ -115,6 +115,7 @@ Written by `go run ./tools/journal`.
 - [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)
 - [`full` at five sixteenths of its size](measurements/rehearsal.md)
 - [Many small changes against the tail, tried all at once](measurements/tail-trials.md)
+- [Changes to fault tests since 0.2.0, checked](measurements/test-changes-0.3.md)
 - [Changes to fault tests, checked](measurements/test-changes.md)
 - [Where the slowest writes were](measurements/wake-ups.md)
 
