@@ -29,3 +29,37 @@ These had one or two cores each in place of four, on a machine with a load of 40
 | `backup` | The paused node died of a SIGHUP, as the shell that had started the check ended | Probably the shell's. Later runs have a session of their own |
 | `recover-old-copy` | The check waited for one survivor to be ready before it started the others | The check's. Mended |
 | `grow-figures` | `requests_moved` was 0.0000002 | The check's, which demanded exactly 0. It allows what is shown as 0% |
+
+## The new scenarios fail on 0.2.0
+Nine were run with release 0.2.0 as the program, on one core each. All failed, each by the symptom that it aims at.
+
+| Scenario | On 0.2.0 |
+|---|---|
+| `reboot-old-image` | An old disk and a node that was behind confirmed writes |
+| `restore-race` | The restore overwrote confirmed writes |
+| `init-whole` | `init` succeeded without a listed node |
+| `expiry-outage` | Keys outlived their deadlines across an outage |
+| `reads-unvouched` | A leader that was cut off served up to 64 reads by its own clock |
+| `redis-paused-node` | Writes that had waited out a pause applied |
+| `zones-crowded` | `wait` returned with 96 crowded ranges, and the next zone's stop silenced a range for 12 s |
+| `volumes-missing` | Other ranges were silent for 8 s |
+| `grow-figures` | Half of the replicas counted as moved before any move had ended, and the writes a second were off |
+
+## Half of the check, at `6339ee26` and `e02f1c1f`
+Seed 1, with 0.2.0 as the old program and the data in memory. The first seven scenarios ran at the first commit. **Each had two cores in place of four,** on a shared machine
+with a load of 40 to 210. The checker's own sleeps ended at most 1.0 s late. The changed areas came first, and time ended the run.
+
+**53 of the 107 scenarios ran. 49 passed, 3 had only expected failures, and one failed, and passed once the documents and its check had changed.** They recorded 19.4 million operations, with no wrong answer or lost write.
+
+| Scenario | What happened |
+|---|---|
+| `reboot-one-down` | **Failed:** `/readyz` passed on a node in doubt that voted in no range. That proved to be meant, and the documents were corrected. The check demands that it fails for 2 s and then passes, and that with all nodes up another can be killed as soon as it passes. That version passed |
+| `disk-slow-election` | [Expected](../bugs/late-voter-needs-over-five-seconds.md): gaps of 6.7, 6.0 and 7.8 s with flushes of 200, 240 and 300 ms, and 8.7 s with 200 ms and large packets lost. Both at 200 ms are longer than at `8a774be`, on four cores, where they were 5.05 and 1.2 s. That was not traced |
+| `net-needed-is-late` | [Expected](../bugs/late-voter-needs-over-five-seconds.md): 6.6 s with a voter 1 s late |
+| `moves-needs-snapshots` | [Expected](../bugs/majority-waits-for-a-snapshot.md): 10.1 s |
+
+`expiry`, `backup` and `grow-figures`, which had failed in the trials, passed. That does not explain the gap in `expiry`.
+
+Of the other 54, 22 passed in the trials. Seven of those passed again at `1fe2baff`, on one core each: `reboot-alone`, `reboot-old-image`, `restart-one-down`, `disk-old-unseen`, `disk-old-image`, `expiry-outage` and `checks-can-fail`.
+**32 did not run:** every `overload-`, most `slow-`, half of the `net-` scenarios, four of `moves-`, `many-ranges`, `grow-time-ordered`, `disk-stall-two-busy` and three of `clients-`.
+No scenario freezes or slews a clock, or sets a wrong date.

@@ -113,6 +113,7 @@ var untried = map[string]string{
 	"D44": "renewed certificates",
 	"D45": "symbolic links, and S3",
 	"D46": "128 MiB, and floods past somaxconn",
+	"D48": "a range's only voter after a recovery",
 	"D51": "wrong wall clocks",
 	"D52": "a clock that really freezes or is slewed",
 }
