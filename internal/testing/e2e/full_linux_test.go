@@ -251,6 +251,46 @@ func TestANodeDeepInItsReserveFreesWhatIsDeleted(t *testing.T) {
 	c.sound()
 }
 
+// The log lends its retention to a node that is deep in its reserve. That must not keep the node full once the room is back.
+func TestNodesThatWereDeepInTheirReservesTakeWritesAgain(t *testing.T) {
+	needsCores(t, 2)
+	const keys = 8500
+	c := start(t, localcluster.Options{Flags: []string{"--memory", "1GiB"}, Prepare: disksOfSize(t, 384, 0, 1, 2)})
+	db, value := c.dial(c.Nodes()...), make([]byte, 16<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	put := func(i int64) error {
+		return untilAnswered(t, func(ctx context.Context) error { return db.Put(ctx, scatteredKey(i), value) })
+	}
+	var written int64
+	for ; written < keys; written++ {
+		if err := put(written); refusedAsFull(err) {
+			break
+		} else {
+			check(t, err)
+		}
+	}
+	for _, n := range c.Nodes() {
+		c.leaveFree(n, 40)
+	}
+	eventually(t, func() error {
+		if err := put(0); !refusedAsFull(err) {
+			return fmt.Errorf("a put to full disks gave %v", err)
+		}
+		return nil
+	})
+	time.Sleep(2 * liveness.Interval) // All nodes have looked at their disks.
+	for _, n := range c.Nodes() {
+		check(t, os.Remove(filepath.Join(filepath.Dir(n.Dir), "ballast")))
+	}
+	for i := range written {
+		if i%100 < 82 {
+			check(t, untilAnswered(t, func(ctx context.Context) error { return db.Delete(ctx, scatteredKey(i)) }))
+		}
+	}
+	eventually(t, func() error { return put(0) })
+	c.sound()
+}
+
 // Storage writes no file there, so the stop of the dead replicas cannot become durable.
 func TestRecoverSaysThatASurvivorIsDeepInItsReserve(t *testing.T) {
 	needsCores(t, 2)
