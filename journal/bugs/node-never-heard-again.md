@@ -1,6 +1,6 @@
 # Once, a restarted node's reports never reached a planner again
 
-Status: open.
+Closed by [a soak](../measurements/soak-of-0.3.0.md), with its cause unknown.
 
 **The cause is not known, and the bug may be gone.**
 

@@ -1,8 +1,6 @@
 # Two histories failed the check of linearizability, and were lost
 
-Status: open.
-
-**Open.**
+Closed by [a soak](../measurements/soak-of-0.3.0.md), with its cause unknown.
 
 **How it shows.** In [early runs of `chaos`](../../docs/guarantees.md#the-record-of-drover-lab-chaos), three histories failed their check. One was kept, and is linearizable. Of the two that were lost, one had run out of time.
 

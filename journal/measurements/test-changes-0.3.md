@@ -72,3 +72,7 @@ a survivor that nobody knows, lost stores that were not switched off, and a copy
 - **`tools/check`** (9c4caa4d, 3977df2f) is stricter: 0.1% for 2.1%, a grace of 1 s for 10 s or 2 minutes, the colon of `TRYAGAIN:`, and assertions where old disks only left notes. Upgrades and recoveries keep the old bounds.
 - **Stricter:** `TestLateAnswersMakeFewDials` allows a third of the dials for each second, and the script of the frozen leader is a plain test (c0498d19).
 - **The rest** follows a new name, argument, version or priority, and asserts as much.
+
+## The check's own change to `/readyz`
+`reboot-one-down` in `tools/check` first demanded that a node in doubt fail `/readyz` for as long as it cannot vote, as the manual said. It passes once only a voter that is down is awaited, on purpose, and the manual was corrected.
+Someone who did not write the new check (`809626d3`) read it: it is weaker on that point, and stricter on what matters to a rolling restart, since another node is now killed as soon as the rebooted one is ready.

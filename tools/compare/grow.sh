@@ -27,6 +27,9 @@ run() {
 	if [[ $("./$program" bench grow --help) == *--report-only* ]]; then
 		flags+=(--report-only)
 	fi
+	if [[ $("./$program" bench grow --help) == *--load-cores* ]]; then
+		flags+=(--load-cores 0) # Older commits share all cores with their load.
+	fi
 	dir=$(mktemp -d "${TMPDIR:-/tmp}/drover-grow-XXXXXX")
 	sync # 054a3ef does not do this itself.
 	"./$program" bench grow --dir "$dir/run" "${flags[@]}" "$@" >"$dir/report.txt" || status=$?

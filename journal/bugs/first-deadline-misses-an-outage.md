@@ -1,0 +1,11 @@
+# A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong
+
+Status: open.
+
+**How it shows.** An independent check found it in seed 1286 of `TestBadPages`, at `4fdda699`. All machines rebooted 2 ms after the first write with a time to live. One voter lacked that entry, and another came back with a wrong date. The key lived on for the outage.
+
+**Cause.** A replica keeps [a receipt](../decisions/receipts.md) only once its range has a deadline. So the voter that was behind could say nothing, and one right wall clock is no majority.
+
+**What was tried.** Nothing was built. Believing one wall clock would let a wrong one expire keys. That voter knows how long its node was down, but not that the write came before. Receipts in every range would end it, for about 35 bytes in each append of ranges that never use them.
+
+**Test.** The script `first_deadline_ages_in_an_outage`, which is expected to fail.
