@@ -104,6 +104,7 @@ Written by `go run ./tools/journal`.
 - [Winning back the CPU](measurements/cpu-budget.md)
 - [Where the CPU went](measurements/cpu.md)
 - [Comparing with etcd](measurements/etcd.md)
+- [The first runs of `crowd` and `zones`](measurements/first-crowd-and-zones.md)
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
 - [`full` at full size](measurements/full-size.md)
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
@@ -114,6 +115,7 @@ Written by `go run ./tools/journal`.
 - [Faults on real machines](measurements/real-machines.md)
 - [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)
 - [`full` at five sixteenths of its size](measurements/rehearsal.md)
+- [A soak for two old sightings](measurements/soak-of-0.3.0.md)
 - [Many small changes against the tail, tried all at once](measurements/tail-trials.md)
 - [Changes to fault tests since 0.2.0, checked](measurements/test-changes-0.3.md)
 - [Changes to fault tests, checked](measurements/test-changes.md)
@@ -124,6 +126,7 @@ Written by `go run ./tools/journal`.
 - [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
+- [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A flood on many connections holds up another client's new sessions (open)](bugs/flood-takes-the-turns.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
@@ -136,7 +139,6 @@ Written by `go run ./tools/journal`.
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bugs/move-never-catches-up.md)
-- [Once, a restarted node's reports never reached a planner again](bugs/node-never-heard-again.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
@@ -148,7 +150,6 @@ Written by `go run ./tools/journal`.
 - [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
-- [Two histories failed the check of linearizability, and were lost](bugs/two-histories-were-not-cleared.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
 
 ## Closed bugs
@@ -310,6 +311,7 @@ Written by `go run ./tools/journal`.
 - [In an overload, one answer that was less late than the others deposed leaders](bugs/less-late-answer-deposes-leaders.md)
 - [A Redis library's own resend can apply a write twice](bugs/library-resends-a-write.md)
 - [A link outlived its certificate, and any connection its authority](bugs/link-outlives-its-certificate.md)
+- [Nodes that had been deep in their reserves refused writes for good](bugs/loan-keeps-a-disk-full.md)
 - [A log that relocates to make room fills the disk](bugs/log-copies-fill-the-disk.md)
 - [The scrub of the Raft log checks memory, and not the disk](bugs/log-scrub-reads-memory.md)
 - [A copy from when a node was alone votes for a replica that it has never heard of](bugs/lone-copy-votes-for-a-stranger.md)
@@ -340,6 +342,7 @@ Written by `go run ./tools/journal`.
 - [A new planner called the cluster healthy while a voter waited for a snapshot](bugs/new-planner-vouches-for-a-voter.md)
 - [A flood of new sessions took a small node past its memory](bugs/new-sessions-pass-the-memory.md)
 - [Nothing was repaired while the planner kept changing](bugs/no-repair-while-planners-change.md)
+- [Once, a restarted node's reports never reached a planner again](bugs/node-never-heard-again.md)
 - [An old disk wears away the evidence by restarting](bugs/old-disk-outboots-its-witness.md)
 - [After a refused `TxPipeline`, older go-redis returns the values of other keys](bugs/old-go-redis-shifts-replies.md)
 - [A heartbeat of an earlier boot made writes seem old](bugs/old-heartbeat-ages-writes.md)
@@ -465,6 +468,7 @@ Written by `go run ./tools/journal`.
 - [A leader whose appends only trickle through keeps its range](bugs/trickling-leader-keeps-its-range.md)
 - [Of two `restore --dismiss` at once, one blamed another restore](bugs/two-dismissals-blame-a-restore.md)
 - [Two full disks kept a leader whose appends were lost](bugs/two-full-disks-keep-a-mute-leader.md)
+- [Two histories failed the check of linearizability, and were lost](bugs/two-histories-were-not-cleared.md)
 - [Unfinished TLS messages take a node past its memory](bugs/unfinished-tls-messages.md)
 - [A store that was set aside did not count as damage, if its identity could not be read](bugs/unidentified-store-is-no-damage.md)
 - [Copies of a directory that never joined wait for ever](bugs/unjoined-clones-wait.md)
