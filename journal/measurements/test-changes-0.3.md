@@ -76,3 +76,5 @@ a survivor that nobody knows, lost stores that were not switched off, and a copy
 ## The check's own change to `/readyz`
 `reboot-one-down` in `tools/check` first demanded that a node in doubt fail `/readyz` for as long as it cannot vote, as the manual said. It passes once only a voter that is down is awaited, on purpose, and the manual was corrected.
 Someone who did not write the new check (`809626d3`) read it: it is weaker on that point, and stricter on what matters to a rolling restart, since another node is now killed as soon as the rebooted one is ready.
+
+`grow-figures`, which is new, allows under 0.5% to have moved before any move has ended, where its first draft allowed none. That is what `status` prints as 0%, and 0.2.0 gave 67%.
