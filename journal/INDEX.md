@@ -100,6 +100,7 @@ Written by `go run ./tools/journal`.
 - [18 TB on 80 nodes, and 1,000 nodes](measurements/beyond.md)
 - [The size of the code, before and after clearing the ground](measurements/clearing-the-ground.md)
 - [What moves add to write latency](measurements/cost-of-moves.md)
+- [What the fixes for 0.3.0 cost](measurements/cost-of-right-answers.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [Winning back the CPU](measurements/cpu-budget.md)
 - [Where the CPU went](measurements/cpu.md)
