@@ -63,3 +63,17 @@ with a load of 40 to 210. The checker's own sleeps ended at most 1.0 s late. The
 Of the other 54, 22 passed in the trials. Seven of those passed again at `1fe2baff`, on one core each: `reboot-alone`, `reboot-old-image`, `restart-one-down`, `disk-old-unseen`, `disk-old-image`, `expiry-outage` and `checks-can-fail`.
 **32 did not run:** every `overload-`, most `slow-`, half of the `net-` scenarios, four of `moves-`, `many-ranges`, `grow-time-ordered`, `disk-stall-two-busy` and three of `clients-`.
 No scenario freezes or slews a clock, or sets a wrong date.
+
+## The slow tier, at `2090029b`
+One run of `.ci/slow` on 30 cores. Its 29 other jobs passed: the end-to-end tests under the race detector, the kept bugs of `chaos`, the abuses, and 2,000 seeds each of `TestCopies` and `TestBadPages`.
+Seed 881 of the first had been redrawn, and its bug is still open. `tools/check` began after ten minutes, and **was stopped by hand** 19 minutes later, for lack of time, with 92 of its 107 scenarios ended. They recorded 37.9 million operations.
+
+| Scenarios | Result |
+|---|---|
+| 87 | Passed |
+| `disk-slow-election`, `net-needed-is-late`, `moves-needs-snapshots` | Silences of open bugs, as expected |
+| `clients-give-up` | **Failed.** One call was refused as overloaded, and did not wrap the error of its context, which had ended by the time that the call returned. Not traced. Its answers were right |
+| `disk-power-at-birth` | **Failed.** It wipes and starts three nodes one after another. The third, still in the old cluster, had called the other two, so `init` was refused a moment later although that cluster had gone by then. The scenario ended there |
+| 15 | Had not ended |
+
+None showed a wrong answer or a lost write. Neither failure was run again.
