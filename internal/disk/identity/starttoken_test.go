@@ -51,8 +51,10 @@ func succeeds(t *testing.T, errs ...error) {
 func memoryDir(t *testing.T) string {
 	places := usualTokenDirs()
 	parent, err := os.MkdirTemp(places[len(places)-1], "drover-test")
-	if err != nil {
-		t.Skip(err)
+	if errors.Is(err, os.ErrNotExist) {
+		t.Skip("this machine has no /dev/shm")
+	} else if err != nil {
+		t.Fatal(err)
 	}
 	t.Cleanup(func() { os.RemoveAll(parent) })
 	return parent
@@ -109,8 +111,10 @@ func TestNoOtherUserCanHaveMadeAToken(t *testing.T) {
 			tokens, err := OpenTokenDir(parent)
 			succeeds(t, err)
 			tokens.Close()
-			if err := spoil(tokens.root.Name()); err != nil {
-				t.Skip(err)
+			if err := spoil(tokens.root.Name()); errors.Is(err, os.ErrPermission) && os.Geteuid() != 0 {
+				t.Skip("only root can give a directory away")
+			} else if err != nil {
+				t.Fatal(err)
 			}
 			if _, err := OpenTokenDir(parent); err == nil {
 				t.Error("the directory is used")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -639,8 +640,10 @@ func TestForgetfulVoterWhoseCopyRanFromAnotherPath(t *testing.T) {
 func TestForgetfulVoterThatCouldNotReplaceItsToken(t *testing.T) {
 	needsCores(t, 2)
 	memory, err := os.MkdirTemp("/dev/shm", "drover-test")
-	if err != nil {
-		t.Skip(err)
+	if errors.Is(err, os.ErrNotExist) {
+		t.Skip("this machine has no /dev/shm")
+	} else if err != nil {
+		t.Fatal(err)
 	}
 	t.Cleanup(func() { os.RemoveAll(memory) })
 	f := startForgetful(t, localcluster.Options{Flags: []string{"--token-dir", memory}})
