@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -18,12 +19,13 @@ import (
 func benchPeakCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "peak [-- NODE FLAGS]",
-		Short: "Saturate 3 nodes, and then 3 etcd members, with the same driver",
-		Long: `Saturate 3 nodes, and then 3 etcd members, with the same driver.
+		Short: "Saturate 3 nodes, then etcd, and then Valkey, with the same driver",
+		Long: `Saturate 3 nodes, then etcd, and then Valkey, with the same driver.
 
 Writes and linearizable reads are measured apart, in a closed loop, from more and more
 callers. Each store's best step counts. etcd is built from tools/etcd of the checkout
-that this is run in, which takes minutes the first time.`,
+that this is run in, which takes minutes the first time. Valkey runs as three primaries with
+two replicas each, and a write counts once its primary and a replica have synced it.`,
 		Example: "  drover-lab bench peak\n  go -C tools/etcd build -o /tmp/etcd . && drover-lab bench peak --short --etcd /tmp/etcd",
 	}
 	var spec bench.PeakSpec
@@ -32,11 +34,12 @@ that this is run in, which takes minutes the first time.`,
 	flags.IntVar(&plan.Keys, "keys", 100_000, "how many keys")
 	flags.IntVar(&spec.Ranges, "ranges", 1000, "how many ranges")
 	flags.IntVar(&plan.Connections, "connections", 24, "connections to each cluster, over all its nodes")
-	flags.IntSliceVar(&plan.Callers, "callers", []int{256, 1024, 4096, 16384, 32768}, "requests outstanding in each step")
+	flags.IntSliceVar(&plan.Callers, "callers", []int{1, 256, 1024, 4096, 16384, 32768}, "requests outstanding in each step")
 	flags.DurationVar(&plan.Measure, "for", 20*time.Second, "how long to measure each step, after a quarter as long to warm up")
-	short := flags.Bool("short", false, "end within about 90 s, not counting the build of etcd: 3 s a step")
+	short := flags.Bool("short", false, "take about a minute for each store, not counting the build of etcd: 3 s a step")
 	flags.StringVar(&spec.Etcd, "etcd", "", "the `program` built from tools/etcd, or \"none\" (default: build it)")
 	flags.StringArrayVar(&spec.EtcdFlags, "etcd-flag", nil, "a further flag for each etcd member, as `--name=value`")
+	flags.StringVar(&spec.Valkey, "valkey", "", "the `program` valkey-server, or \"none\" (default: the one on the PATH, if any)")
 	flags.StringToStringVar(&spec.Settings, "set", nil, "cluster settings, as `name=value`")
 	flags.StringVar(&spec.Dir, "dir", "", "an empty `directory` for logs and both stores' data (default: a temporary one)")
 	flags.StringVar(&spec.Binary, "binary", "", "the `program` that the nodes run (default: this one)")
@@ -69,6 +72,10 @@ that this is run in, which takes minutes the first time.`,
 }
 
 func runPeak(ctx context.Context, spec bench.PeakSpec) (_ *bench.PeakReport, err error) {
+	spec.Valkey, err = valkeyProgram(spec.Valkey)
+	if err != nil {
+		return nil, err
+	}
 	switch spec.Etcd {
 	case "none":
 		spec.Etcd = ""
@@ -99,6 +106,19 @@ func runPeak(ctx context.Context, spec bench.PeakSpec) (_ *bench.PeakReport, err
 	progress := bench.NewProgress(os.Stderr)
 	defer progress.Close()
 	return bench.Peak(ctx, spec, progress.Show)
+}
+
+// valkeyProgram returns the path for the flag --valkey, or nothing if Valkey is left out.
+func valkeyProgram(flag string) (string, error) {
+	if flag == "none" {
+		return "", nil
+	}
+	path, err := exec.LookPath(cmp.Or(flag, "valkey-server"))
+	if err != nil && flag == "" {
+		fmt.Fprintln(os.Stderr, "Valkey is left out, since valkey-server is not on the PATH.")
+		return "", nil
+	}
+	return path, err
 }
 
 // etcdSource finds tools/etcd, here or in a directory above.

@@ -188,13 +188,20 @@ func (r *Report) judgeOutages(l *limits) {
 	}
 }
 
-// Judge adds to Misses the limits that the run did not keep. Without etcd it has none.
+// Judge adds to Misses the limits that the run did not keep. Without a peer it has none.
 func (p *PeakReport) Judge() {
-	if p.Etcd == nil {
-		return
-	}
 	var l limits
-	l.atLeast("the best rate of writes ÷ etcd's", p.WritesOverEtcd, 5)
+	l.atMost("the CPU for a write ÷ Valkey's", p.WriteCPUOverValkey, 1)
+	l.atMost("a lone caller's write p50 ÷ Valkey's", p.LoneP50OverValkey, 1)
+	l.atMost("a lone caller's write p99 ÷ Valkey's", p.LoneP99OverValkey, 1.5)
+	if p.Etcd != nil {
+		p.judgeBesideEtcd(&l)
+	}
+	p.Misses = l.misses
+}
+
+func (p *PeakReport) judgeBesideEtcd(l *limits) {
+	l.atLeast("the best rate of writes ÷ etcd's", p.WritesOverEtcd, 15)
 	l.atLeast("the best rate of reads ÷ etcd's", p.ReadsOverEtcd, 13)
 	for _, ours := range p.Drover.Writes {
 		for _, theirs := range p.Etcd.Writes {
@@ -203,5 +210,4 @@ func (p *PeakReport) Judge() {
 			}
 		}
 	}
-	p.Misses = l.misses
 }

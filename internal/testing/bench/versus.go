@@ -18,10 +18,11 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/testing/bench/peak"
+	"github.com/drover-kv/drover/internal/testing/bench/peak/valkey"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
 )
 
-// This file has the peak run: Drover and then etcd, each alone on the same cores.
+// This file has the peak run: Drover, etcd and Valkey, each alone on the same cores.
 
 // A PeakSpec is that run. Of its Spec, only what describes the cluster is used.
 type PeakSpec struct {
@@ -29,6 +30,7 @@ type PeakSpec struct {
 	Plan      peak.Plan
 	Etcd      string // The program of tools/etcd. Empty leaves etcd out.
 	EtcdFlags []string
+	Valkey    string // The program valkey-server. Empty leaves Valkey out.
 }
 
 // A PeakReport is its outcome.
@@ -41,12 +43,18 @@ type PeakReport struct {
 
 	Drover *peak.Outcome `json:"drover"`
 	Etcd   *peak.Outcome `json:"etcd,omitempty"`
+	Valkey *peak.Outcome `json:"valkey,omitempty"`
 
 	// Drover's best step, and that over etcd's.
 	WritesPerS     float64 `json:"writes_per_s"`
 	ReadsPerS      float64 `json:"reads_per_s"`
 	WritesOverEtcd float64 `json:"writes_over_etcd,omitempty"`
 	ReadsOverEtcd  float64 `json:"reads_over_etcd,omitempty"`
+
+	// The servers' CPU for a write at each store's best step, and the latency of a lone caller's writes.
+	WriteCPUOverValkey float64 `json:"write_cpu_over_valkey,omitempty"`
+	LoneP50OverValkey  float64 `json:"lone_write_p50_over_valkey,omitempty"`
+	LoneP99OverValkey  float64 `json:"lone_write_p99_over_valkey,omitempty"`
 
 	Problems []string `json:"problems,omitempty"`
 	Misses   []string `json:"misses,omitempty"`
@@ -67,20 +75,40 @@ func Peak(ctx context.Context, spec PeakSpec, show func(Frame)) (*PeakReport, er
 	}
 	p.WritesPerS, p.ReadsPerS = p.Drover.Writes.Best().PerS, p.Drover.Reads.Best().PerS
 	p.Problems = append(report.Problems, p.Drover.Problems...)
-	if spec.Etcd == "" {
-		return p, nil
+	if spec.Etcd != "" {
+		p.Etcd = p.note(driveEtcd(ctx, spec, show))
 	}
-	p.Etcd, err = driveEtcd(ctx, spec, show)
+	if spec.Valkey != "" {
+		p.Valkey = p.note(valkey.Drive(ctx, spec.Valkey, spec.Dir, spec.Plan, func(stage string) { show(Frame{Stage: stage}) }))
+	}
+	p.compare()
+	return p, ctx.Err()
+}
+
+// note adds a peer's problems to the report's, and returns its outcome if it has one.
+func (p *PeakReport) note(peer *peak.Outcome, err error) *peak.Outcome {
 	if err != nil {
 		p.Problems = append(p.Problems, err.Error())
-		return p, ctx.Err()
+		return nil
 	}
-	for _, problem := range p.Etcd.Problems {
-		p.Problems = append(p.Problems, "etcd: "+problem)
+	for _, problem := range peer.Problems {
+		p.Problems = append(p.Problems, peer.Store+": "+problem)
 	}
-	p.WritesOverEtcd = tally.Round(p.WritesPerS / p.Etcd.Writes.Best().PerS)
-	p.ReadsOverEtcd = tally.Round(p.ReadsPerS / p.Etcd.Reads.Best().PerS)
-	return p, nil
+	return peer
+}
+
+func (p *PeakReport) compare() {
+	if p.Etcd != nil {
+		p.WritesOverEtcd = tally.Round(p.WritesPerS / p.Etcd.Writes.Best().PerS)
+		p.ReadsOverEtcd = tally.Round(p.ReadsPerS / p.Etcd.Reads.Best().PerS)
+	}
+	if p.Valkey == nil {
+		return
+	}
+	p.WriteCPUOverValkey = tally.Round(p.Drover.Writes.Best().ServerMicros / p.Valkey.Writes.Best().ServerMicros)
+	if ours, theirs := p.Drover.Writes[0], p.Valkey.Writes[0]; ours.Callers == 1 && theirs.PerS > 0 {
+		p.LoneP50OverValkey, p.LoneP99OverValkey = tally.Round(ours.P50Ms/theirs.P50Ms), tally.Round(ours.P99Ms/theirs.P99Ms)
+	}
 }
 
 func (r *rig) saturate(ctx context.Context, p *PeakReport) error {
@@ -187,7 +215,7 @@ func (p *PeakReport) Print(w io.Writer) {
 	var notes []string
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(t, "\tcallers\tanswers/s\tp50 ms\tp99 ms\tserver CPU-µs/op\tdriver's\tfailed\t\t")
-	for _, o := range []*peak.Outcome{p.Drover, p.Etcd} {
+	for _, o := range []*peak.Outcome{p.Drover, p.Etcd, p.Valkey} {
 		if o != nil {
 			notes = append(notes, printSteps(t, o.Store+" writes", o.Writes)...)
 			notes = append(notes, printSteps(t, o.Store+" reads", o.Reads)...)
@@ -198,6 +226,12 @@ func (p *PeakReport) Print(w io.Writer) {
 	fmt.Fprintln(w)
 	if p.Etcd != nil {
 		fmt.Fprintf(w, "Best against best: %v times etcd's writes, and %v times its linearizable reads.\n", p.WritesOverEtcd, p.ReadsOverEtcd)
+	}
+	if p.Valkey != nil {
+		fmt.Fprintf(w, "Best against best: %v times Valkey's CPU for a write.\n", p.WriteCPUOverValkey)
+	}
+	if p.LoneP50OverValkey > 0 {
+		fmt.Fprintf(w, "A lone caller's writes: %v times Valkey's p50, and %v times its p99.\n", p.LoneP50OverValkey, p.LoneP99OverValkey)
 	}
 	for _, note := range notes {
 		fmt.Fprintln(w, note)
