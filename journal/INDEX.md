@@ -120,6 +120,7 @@ Written by `go run ./tools/journal`.
 - [Many small changes against the tail, tried all at once](measurements/tail-trials.md)
 - [Changes to fault tests since 0.2.0, checked](measurements/test-changes-0.3.md)
 - [Changes to fault tests, checked](measurements/test-changes.md)
+- [Valkey beside Drover, as durably as it can run](measurements/valkey.md)
 - [Where the slowest writes were](measurements/wake-ups.md)
 
 ## Open bugs
