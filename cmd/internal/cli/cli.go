@@ -15,7 +15,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/drover-kv/drover/internal/base/version"
 )
@@ -49,7 +48,7 @@ func Main(root *cobra.Command) {
 
 func complete(root *cobra.Command) *cobra.Command {
 	root.Version, root.SilenceUsage, root.SilenceErrors = buildVersion(), true, true
-	root.PersistentPreRunE = flagsFromEnvironment
+	root.PersistentPreRunE = settleFlags
 	root.SetFlagErrorFunc(UsageError)
 	root.AddGroup(
 		&cobra.Group{ID: GroupRun, Title: "Run a cluster:"},
@@ -61,20 +60,6 @@ func complete(root *cobra.Command) *cobra.Command {
 		root.AddCommand(cmd)
 	}
 	return root
-}
-
-// flagsFromEnvironment gives each flag that is not on the command line the value of its
-// environment variable, such as DROVER_ADDR for --addr.
-func flagsFromEnvironment(cmd *cobra.Command, _ []string) (err error) {
-	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		name := "DROVER_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !f.Changed && err == nil {
-			if err = f.Value.Set(value); err != nil {
-				err = fmt.Errorf("%s=%s: %w", name, value, err)
-			}
-		}
-	})
-	return err
 }
 
 // UsageError adds to err where to find the help of cmd.

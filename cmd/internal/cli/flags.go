@@ -3,14 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/dustin/go-humanize"
-
+	"github.com/drover-kv/drover/internal/base/bytesize"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
@@ -111,9 +109,9 @@ func (f *SizeFlag) Type() string   { return "size" }
 func (f *SizeFlag) String() string { return size(int64(*f)) }
 
 func (f *SizeFlag) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n > math.MaxInt64 {
-		return fmt.Errorf("%q is not a size, such as 512MiB or 4GiB", text)
+	n, err := bytesize.Parse(text)
+	if err != nil {
+		return err
 	}
 	*f = SizeFlag(n)
 	return nil

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -92,7 +95,8 @@ func readKeys(file string) (keys []api.Key, err error) {
 		}
 		defer in.Close()
 	}
-	lines := bufio.NewScanner(in)
+	lines := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+	lines.Split(scanLine)
 	for lines.Scan() {
 		if key := api.Key(lines.Text()); key != "" {
 			keys = append(keys, key)
@@ -102,4 +106,12 @@ func readKeys(file string) (keys []api.Key, err error) {
 		return nil, fmt.Errorf("read keys from %s: %w", file, err)
 	}
 	return keys, nil
+}
+
+// scanLine ends a line at a carriage return too, as spreadsheets on a Mac do. CR LF then gives an empty line.
+func scanLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if i := bytes.IndexAny(data, "\r\n"); i >= 0 {
+		return i + 1, data[:i], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }

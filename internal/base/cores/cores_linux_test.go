@@ -10,7 +10,7 @@ import (
 
 func TestUsableFollowsAChange(t *testing.T) {
 	var all, one unix.CPUSet
-	if err := unix.SchedGetaffinity(os.Getpid(), &all); err != nil || Usable() != runtime.NumCPU() {
+	if err := unix.SchedGetaffinity(os.Getpid(), &all); err != nil || Usable() != min(runtime.NumCPU(), quota) {
 		t.Fatalf("%d of %d cores are usable; %v", Usable(), runtime.NumCPU(), err)
 	}
 	for core := 0; one.Count() == 0; core++ {
@@ -24,5 +24,14 @@ func TestUsableFollowsAChange(t *testing.T) {
 	got := Usable()
 	if err := unix.SchedSetaffinity(os.Getpid(), &all); err != nil || got != 1 {
 		t.Errorf("confined to one core, the process found %d usable; %v", got, err)
+	}
+}
+
+func TestAContainersLimitBoundsTheCores(t *testing.T) {
+	if got := quotaOf(4, 64, false); got != 4 {
+		t.Errorf("a limit of 4 of 64 cores gives %d", got)
+	}
+	if quotaOf(4, 4, false) < 64 || quotaOf(4, 64, true) < 64 {
+		t.Error("a set of cores, or GOMAXPROCS, is taken for a limit that lasts")
 	}
 }

@@ -56,7 +56,7 @@ func TestEveryAddressOfANameMustAnswerBeforeInitIsAdvised(t *testing.T) {
 	servers := map[string]*httptest.Server{"127.0.0.2:7400": second}
 	a := NewAgent(Config{
 		Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Join: []string{"db:7400"},
-		LookUp: func(context.Context, string, string) ([]netip.Addr, error) {
+		LookUp: func(context.Context, string) ([]netip.Addr, error) {
 			return []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr("127.0.0.3"), netip.MustParseAddr("127.0.0.2")}, nil
 		},
 		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
@@ -88,5 +88,18 @@ func TestEveryAddressOfANameMustAnswerBeforeInitIsAdvised(t *testing.T) {
 	}
 	if _, _, err := a.checkJoinList(t.Context()); err == nil {
 		t.Error("init would found a second cluster")
+	}
+}
+
+func TestAFailedLookUpIsNoEvidenceThatANodeCannotBeReached(t *testing.T) {
+	for failure, evidence := range map[error]bool{
+		&net.DNSError{IsTimeout: true}: false, &net.DNSError{IsNotFound: true}: true, errors.New("connection refused"): true,
+	} {
+		dial := func(context.Context, string) (net.Conn, error) { return nil, &net.OpError{Op: "dial", Err: failure} }
+		a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Dial: dial})
+		if _, err := a.dialAt(t.Context(), "db:7400"); (err == nil) != evidence {
+			t.Errorf("after %#v it answers %v", failure, err)
+		}
+		a.rpc.Close()
 	}
 }

@@ -42,7 +42,7 @@ func (a *Agent) greetEntry(ctx context.Context, entry string) roll {
 	var ips []netip.Addr
 	if a.cfg.LookUp != nil {
 		lookup, cancel := context.WithTimeout(ctx, joinTimeout)
-		ips, _ = a.cfg.LookUp(lookup, "ip", host) // Dialing the entry itself gives the reason.
+		ips, _ = a.cfg.LookUp(lookup, host) // Dialing the entry itself gives the reason.
 		cancel()
 	}
 	if len(ips) == 0 {

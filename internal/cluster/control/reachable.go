@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"sync"
 
@@ -54,7 +56,9 @@ func (a *Agent) dialAt(ctx context.Context, addr string) (coordinator.Hello, err
 	dialing, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	conn, err := a.cfg.Dial(dialing, addr)
-	if err != nil {
+	if failure, ok := errors.AsType[*net.DNSError](err); ok && !failure.IsNotFound {
+		return coordinator.Hello{}, err // This node's name servers are no evidence against the other.
+	} else if err != nil {
 		return coordinator.Hello{}, nil
 	}
 	conn.Close()

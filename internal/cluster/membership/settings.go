@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/drover-kv/drover/internal/base/bytesize"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
@@ -89,11 +90,14 @@ func parseDuration(v string) (time.Duration, error) {
 }
 
 func parseBytes(v string, least uint64) (int64, error) {
-	n, err := humanize.ParseBytes(v)
-	if err != nil || n < least || n > 1<<50 {
+	n, err := bytesize.Parse(v)
+	if err != nil {
+		return 0, fmt.Errorf("a size of at least %s, but %w", humanize.IBytes(least), err)
+	}
+	if n < int64(least) || n > 1<<50 {
 		return 0, fmt.Errorf("a size of at least %s, such as 64MiB", humanize.IBytes(least))
 	}
-	return int64(n), nil
+	return n, nil
 }
 
 func parseBytesOrAuto(v string, least uint64) (int64, error) {

@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/net/effort"
+	"github.com/drover-kv/drover/internal/net/names"
 )
 
 // attemptDelay is how long a TCP connection may take before another is tried beside it.
@@ -23,16 +25,46 @@ func (d Dialer) Within(budget *effort.Budget, attempts *atomic.Int64) Dialer {
 			attempts.Add(1)
 			return d(ctx, addr)
 		}
-		var begun atomic.Bool
+		addrs, err := addresses(ctx, addr)
+		if err != nil {
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+		}
+		var begun atomic.Int64
 		return firstToEnd(ctx, func(ctx context.Context) (net.Conn, error) {
-			if begun.Swap(true) && budget.Spend(ctx, effort.Spare, effort.Packet) != nil {
+			earlier := int(begun.Add(1)) - 1
+			if earlier > 0 && budget.Spend(ctx, effort.Spare, effort.Packet) != nil {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
 			attempts.Add(1)
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return dialInTurn(ctx, addrs, earlier)
 		})
 	}
+}
+
+// addresses returns addr with each address of its host in place of the name.
+func addresses(ctx context.Context, addr string) (addrs []string, err error) {
+	host, port, err := net.SplitHostPort(addr)
+	if host == "" {
+		return []string{addr}, err
+	}
+	ips, err := names.System.LookUp(ctx, host)
+	for _, ip := range ips {
+		addrs = append(addrs, net.JoinHostPort(ip.Unmap().String(), port))
+	}
+	return addrs, err
+}
+
+// dialInTurn begins at addrs[first], so that an address that hangs holds up only some attempts. It returns the first error if all fail.
+func dialInTurn(ctx context.Context, addrs []string, first int) (_ net.Conn, failure error) {
+	for i := range addrs {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addrs[(first+i)%len(addrs)])
+		if err == nil {
+			return conn, nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return nil, failure
 }
 
 // firstToEnd starts an attempt every attemptDelay, and returns the result of the first that

@@ -32,6 +32,9 @@ func (inc *incarnation) warning() string {
 	if text := inc.tokenless.Load(); text != nil {
 		texts = append(texts, *text)
 	}
+	if text := memoryWarning(inc.cfg.Memory, machineMemory()); text != "" {
+		texts = append(texts, text)
+	}
 	if inc.witness.failing.Load() {
 		texts = append(texts, "it cannot save sightings.json, so it cannot end the doubt about a peer that reboots; see its log")
 	}

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/drover-kv/drover/internal/base/bytesize"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/net/certs"
 )
@@ -260,7 +261,7 @@ func (c *Cluster) procs() int {
 
 // memory is each node's share of half the machine, up to a node's default.
 func (c *Cluster) memory() int64 {
-	return min(max(MachineMemory()/2/int64(c.peak()), 256<<20), 4<<30)
+	return min(max(bytesize.Memory()/2/int64(c.peak()), 256<<20), 4<<30)
 }
 
 func (c *Cluster) peak() int { return max(c.opts.Peak, len(c.Nodes())) }

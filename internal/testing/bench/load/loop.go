@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/bytesize"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
-	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
@@ -79,7 +79,7 @@ func (l *Loop) startWriters(rates workload.Rates, callers Callers, first time.Du
 // would be the tail that is measured.
 func makeRoom(rates workload.Rates) (ballast []byte) {
 	const garbagePerOp, seconds = 3500, 15
-	size := min(int(rates.Total()*garbagePerOp*seconds), int(localcluster.MachineMemory()/8))
+	size := min(int(rates.Total()*garbagePerOp*seconds), int(bytesize.Memory()/8))
 	ballast = make([]byte, size) // Never touched, so it takes no memory.
 	// The room that it earns is touched now, as first touches are slow.
 	room := make([]byte, size)

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// emptyForNone ends the usage of a flag for which an empty value has a meaning. For any other flag an empty variable
+// is no variable, since that is what Compose and templates make of one that is not set.
+const emptyForNone = "; empty for none"
+
+// settleFlags gives each flag that is not on the command line the value of its environment
+// variable, such as DROVER_ADDR for --addr, and drops the blanks around the entries of lists.
+func settleFlags(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) { err = cmp.Or(err, fromEnvironment(f), trimEntries(f)) })
+	return err
+}
+
+func fromEnvironment(f *pflag.Flag) error {
+	name := "DROVER_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+	value, set := os.LookupEnv(name)
+	if !set || f.Changed || (value == "" && !strings.HasSuffix(f.Usage, emptyForNone)) {
+		return nil
+	}
+	if strings.HasSuffix(value, "\r") { // Trimming it could turn a node to another directory.
+		return fmt.Errorf("%s ends with a carriage return: save the file that sets it with Unix line endings", name)
+	}
+	if err := f.Value.Set(value); err != nil {
+		return fmt.Errorf("%s=%s: %w", name, value, err)
+	}
+	return nil
+}
+
+func trimEntries(f *pflag.Flag) error {
+	list, ok := f.Value.(pflag.SliceValue)
+	if !ok || f.Value.Type() != "stringSlice" {
+		return nil
+	}
+	entries := list.GetSlice()
+	for i, entry := range entries {
+		entries[i] = strings.TrimSpace(entry)
+	}
+	given := len(entries)
+	entries = slices.DeleteFunc(entries, func(entry string) bool { return entry == "" })
+	if given > 0 && len(entries) == 0 { // No list may mean no limit, as for --backup-urls.
+		return fmt.Errorf("--%s has only empty entries", f.Name)
+	}
+	return list.Replace(entries)
+}
