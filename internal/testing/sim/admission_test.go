@@ -12,7 +12,7 @@ import (
 )
 
 // A surgeModel runs the real admission.Pool and admission.Turnstile against a node that is one queue,
-// a millisecond at a time. The simulated cluster has no CPU to run short of, so it cannot stand here.
+// a millisecond at a time. So it can have thousands of connections, where TestLoad has one to each node.
 type surgeModel struct {
 	capacity float64 // Writes a second.
 	clients  []surgeClient

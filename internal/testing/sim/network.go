@@ -129,6 +129,7 @@ func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
 		if c.tracing() && m.Kind != wire.KindHeartbeat && m.Kind != wire.KindProbe {
 			c.tracef("  %v -> %v %s", from, to, describeMessage(&m))
 		}
+		p.charge(workOf(&m))
 		p.store.Receive(from, &m)
 		p.turnIn(p.lag())
 	})

@@ -35,6 +35,7 @@ const (
 	Settles      Promise = "settles"      // When faults stop, load evens out and nothing is left over.
 	Repairs      Promise = "repairs"      // A node that stays sick is replaced, and no other.
 	Honest       Promise = "honest"       // The status never says healthy while a range is silent.
+	Steady       Promise = "steady"       // Load, and a node that lacks CPU, tip nothing over.
 	Expires      Promise = "expires"      // A key expires neither early nor late.
 	Recovers     Promise = "recovers"     // `drover recover` keeps all that has survived, and says what may not have.
 	Invariant    Promise = "invariant"    // The code's own assertions hold.

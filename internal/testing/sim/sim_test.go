@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 var (
@@ -25,6 +27,7 @@ var (
 	disastrous = flag.Bool("disaster", false, "the seed is one of TestDisasters")
 	withCopies = flag.Bool("copies", false, "the seed is one of TestCopies")
 	badPages   = flag.Bool("bad-pages", false, "the seed is one of TestBadPages")
+	underLoad  = flag.String("load", "", "the seed is one of this scene of TestLoad")
 )
 
 // rareStates are those that a large run must reach, or it shows little.
@@ -56,6 +59,25 @@ func TestCopies(t *testing.T) { runSeeds(t, RunWithCopies, []string{"start-from-
 
 // TestBadPages does the same for runs in which restarts rebuild a page of the log.
 func TestBadPages(t *testing.T) { runSeeds(t, RunWithBadPages, []string{"page-rebuilt"}) }
+
+// TestLoad does the same for runs in which work costs CPU. They are long, so each scene gets a thirtieth as many.
+func TestLoad(t *testing.T) {
+	defer func(all uint64) { *seeds = all }(*seeds)
+	*seeds = max(*seeds/30, 1)
+	for _, s := range scenes {
+		t.Run(s.name, func(t *testing.T) {
+			if bug, open := openLoadBugs[s.name]; !open || !knownbug.Expect(t, bug[0], bug[1]) {
+				runSeeds(t, s.run, nil)
+			}
+		})
+	}
+}
+
+// openLoadBugs has the name and the symptom of the bug that a scene shows.
+var openLoadBugs = map[string][2]string{
+	"growth": {"slow-machines-never-stay-even", "with no fault"},
+	"surge":  {"overload-ends-redis-writes-unknown", "writes as unknown"},
+}
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Runs leave much garbage and keep nothing.
@@ -95,7 +117,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, or -bad-pages for one of TestBadPages")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -load SCENE for one of TestLoad, or -bad-pages for one of TestBadPages")
 		return
 	}
 	for _, name := range rareStates {
@@ -138,6 +160,8 @@ func TestReplay(t *testing.T) {
 		run = RunWithCopies
 	} else if *badPages {
 		run = RunWithBadPages
+	} else if *underLoad != "" {
+		run = scenes[slices.IndexFunc(scenes, func(s scene) bool { return s.name == *underLoad })].run
 	}
 	r := run(*replay, out)
 	must(out.Flush())

@@ -213,6 +213,8 @@ func (t *transfer) pay() {
 	default:
 		to.spend(&to.flow.In, priority, func() {
 			from.spend(&from.flow.Out, priority, func() {
+				from.charge(chunkWork)
+				to.charge(chunkWork)
 				t.unpaid--
 				t.pay()
 			})
