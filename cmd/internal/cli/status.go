@@ -113,7 +113,7 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	fmt.Fprintln(w)
 
-	t := newTable(w, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "WRITES/S", "READS/S", "VERSION")
+	t := newTable(w, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "WRITES/S", "READS/S", "VERSION", "PEERS")
 	for _, n := range s.Nodes {
 		state := string(n.State)
 		if n.Missing > 0 {
@@ -129,7 +129,11 @@ func printStatus(w io.Writer, s api.Status) {
 			state += ", nearly full"
 		}
 		data := reportedSize(n.Bytes, n.Replicas > 0 && (s.Planner == 0 || n.State == api.Suspect || n.State == api.Dead))
-		t.row(n.ID, n.Addr, cmp.Or(printable(n.Zone), "-"), state, n.Replicas, n.Leaders, data, rate(n.WritesPerS), rate(n.ReadsPerS), n.Version)
+		peers := "-"
+		if n.Peers > 0 {
+			peers = fmt.Sprint(n.Peers)
+		}
+		t.row(n.ID, n.Addr, cmp.Or(printable(n.Zone), "-"), state, n.Replicas, n.Leaders, data, rate(n.WritesPerS), rate(n.ReadsPerS), n.Version, peers)
 	}
 	t.Flush()
 }

@@ -136,6 +136,9 @@ type Node struct {
 	WritesPerS float64 `json:"writes_per_s"` // The requests that it answered in its last second.
 	ReadsPerS  float64 `json:"reads_per_s"`
 
+	// Peers is how many nodes share a range with it, once the moves under way are done. It is zero without a planner.
+	Peers int `json:"peers"`
+
 	// Missing is how many of its voters do not keep up, the system range's included.
 	Missing       int    `json:"missing"`
 	MissingReason string `json:"missing_reason,omitempty"`

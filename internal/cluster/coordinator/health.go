@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/report"
 )
@@ -268,8 +266,7 @@ func (c *Coordinator) saveCountdowns(ctx context.Context) {
 	if skip {
 		return
 	}
-	value, _ := json.Marshal(current) // Numbers always encode.
-	if _, err := c.system.do(ctx, wire.Request{Op: wire.Put, Key: []byte(countdownsKey), Value: value}); err == nil {
+	if c.system.store(ctx, countdownsKey, current) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.countdowns = current

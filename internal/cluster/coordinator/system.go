@@ -17,6 +17,7 @@ const (
 	ledgerKey     = "moves"
 	countdownsKey = "countdowns"
 	zoneLimitKey  = "zone-limit"
+	copysetsKey   = "copysets"
 )
 
 // SystemTimeout bounds one request to the system range.
@@ -57,4 +58,11 @@ func (s *system) load(ctx context.Context, key string, v any) error {
 		return err
 	}
 	return json.Unmarshal(resp.Value, v)
+}
+
+// store writes v, which must be made of numbers, and reports whether that was confirmed.
+func (s *system) store(ctx context.Context, key string, v any) bool {
+	value, _ := json.Marshal(v) // Numbers always encode.
+	_, err := s.do(ctx, wire.Request{Op: wire.Put, Key: []byte(key), Value: value})
+	return err == nil
 }

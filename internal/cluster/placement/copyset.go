@@ -11,6 +11,8 @@ import (
 // write. If new nodes took single replicas, every node would soon be a peer of every other. So a
 // large cluster sends all of a range's replicas to new nodes that are already each other's peers.
 // That takes no more moves: fewer ranges go, and the old nodes gain no peers at all.
+//
+// Choices go by partners, which are the peers in listed copysets, so that a stray range makes no pair of nodes seem free.
 const (
 	// Up to this size, a cluster has few peers whatever it does.
 	meshNodes = 12
@@ -82,8 +84,8 @@ func overbooked(n *node) bool { return n.reserved >= 2*receiveDocketBytes }
 func scatterCost(n *node, others []*node) (cost int) {
 	for _, other := range others {
 		switch {
-		case other.hasPeer(n):
-		case max(len(n.peers), len(other.peers)) < wantedScatterWidth:
+		case other.partners.has(n):
+		case max(len(n.partners), len(other.partners)) < wantedScatterWidth:
 			cost -= 2
 		case widensScatter(n, other):
 			cost--
@@ -97,12 +99,12 @@ func scatterCost(n *node, others []*node) (cost int) {
 // widensScatter reports whether two nodes should become peers: one has too few, and neither has too
 // many.
 func widensScatter(a, b *node) bool {
-	return min(len(a.peers), len(b.peers)) < wantedScatterWidth && max(len(a.peers), len(b.peers)) < maxScatterWidth
+	return min(len(a.partners), len(b.partners)) < wantedScatterWidth && max(len(a.partners), len(b.partners)) < maxScatterWidth
 }
 
 // mayShareCopyset reports whether a and b can hold a range together without gaining an unwanted
 // peer.
-func mayShareCopyset(a, b *node) bool { return widensScatter(a, b) || a.hasPeer(b) }
+func mayShareCopyset(a, b *node) bool { return widensScatter(a, b) || a.partners.has(b) }
 
 // unwantedPeers counts the pairs among nodes that would become peers although they should not.
 func (p *Planner) unwantedPeers(nodes nodeSet) (pairs int) {
@@ -119,14 +121,18 @@ func (p *Planner) unwantedPeers(nodes nodeSet) (pairs int) {
 	return pairs
 }
 
-// scheduleFollowUp schedules ri's next follow-up move, or drops them all if it no longer makes
-// sense.
+// worthWaitingFor reports whether n takes replicas for the sake of balance, or may soon do so again.
+func (n *node) worthWaitingFor() bool {
+	return n.member() && !n.Room.NearlyFull() && !n.stillSlow && !n.Provisional
+}
+
+// scheduleFollowUp schedules ri's next follow-up move, or drops them all if it no longer makes sense.
 func (p *Planner) scheduleFollowUp(ri *rangeInfo) {
 	h := ri.followUps[0]
 	switch {
-	case p.paused || ri.underReplicated || ri.unavailable || !h.to.takesForBalance() || !p.allows(&ri.nodes, h):
+	case p.paused || !h.to.worthWaitingFor() || !p.allows(&ri.nodes, h):
 		p.change(ri, func() { ri.followUps = nil })
-	case ri.fitsDockets(h, ranges.Balance):
+	case !ri.underReplicated && !ri.unavailable && p.now >= ri.restUntil && h.to.takesForBalance() && ri.fitsDockets(h, ranges.Balance):
 		p.scheduleMove(ri, ranges.Balance, replicaReason, h, ri.followUps[1:]...)
 	}
 }

@@ -14,10 +14,10 @@ import (
 // visits every range, so it is for tests. The checks that cost nothing are made where the state
 // changes, and panic.
 func (p *Planner) CheckInvariants() error {
-	return errors.Join(p.checkIndexes(), p.checkQueues(), p.checkPeers(), p.checkSummary(), p.checkTotals())
+	return errors.Join(checkIndexes(p), checkQueues(p), checkPeers(p), p.copysets.check(p.nodes, p.ranges), checkSummary(p), checkTotals(p))
 }
 
-func (p *Planner) checkIndexes() error {
+func checkIndexes(p *Planner) error {
 	byID := slices.SortedFunc(maps.Values(p.byID), func(a, b *node) int { return cmp.Compare(a.ID, b.ID) })
 	if !slices.Equal(p.nodes, byID) {
 		return errors.New("the list of nodes is not those of the map, sorted by ID")
@@ -42,7 +42,7 @@ func (p *Planner) checkIndexes() error {
 	return nil
 }
 
-func (p *Planner) checkQueues() error {
+func checkQueues(p *Planner) error {
 	queueOf := map[*rangeInfo]queueID{} // A range in no list is settled, which is zero.
 	for id := range queueCount {
 		for e := p.queues[id].Front(); e != nil; e = e.Next() {
@@ -60,7 +60,7 @@ func (p *Planner) checkQueues() error {
 	return nil
 }
 
-func (p *Planner) checkPeers() error {
+func checkPeers(p *Planner) error {
 	want, got := map[[2]*node]int{}, map[[2]*node]int{}
 	for _, ri := range p.ranges {
 		goal, _ := ri.goal()
@@ -83,7 +83,40 @@ func (p *Planner) checkPeers() error {
 	return nil
 }
 
-func (p *Planner) checkSummary() error {
+func (l *copysetList) check(nodes []*node, all map[ranges.RangeID]*rangeInfo) error {
+	counts := map[*copyset]int{}
+	for id, ri := range all {
+		if goal, _ := ri.goal(); l.of(goal) != ri.copyset {
+			return fmt.Errorf("%v is not filed under its goal", id)
+		}
+		counts[ri.copyset]++
+	}
+	places := 0
+	for _, c := range l.byNodes {
+		if c.ranges != counts[c] {
+			return fmt.Errorf("a copyset counts %d ranges, and has %d", c.ranges, counts[c])
+		}
+		if c.listed {
+			places += len(c.nodes.all())
+		}
+	}
+	for _, n := range nodes {
+		var partners peerList
+		for _, c := range n.copysets {
+			partners.link(n, c.nodes, +1)
+		}
+		if len(partners) != len(n.partners) || slices.ContainsFunc(partners, func(p peer) bool { return !slices.Contains(n.partners, p) }) {
+			return fmt.Errorf("the partners of %v are not those of its copysets", n.ID)
+		}
+		places -= len(n.copysets)
+	}
+	if places != 0 {
+		return errors.New("the nodes' copysets are not the listed ones")
+	}
+	return nil
+}
+
+func checkSummary(p *Planner) error {
 	unavailable, underReplicated, unhealed, crowded, gaps := p.unavailable, p.underReplicated, p.unhealed, p.crowded, p.gaps
 	unjudged, exposed := p.unjudged, p.exposed
 	for _, ri := range p.ranges {
@@ -112,7 +145,7 @@ func (p *Planner) checkSummary() error {
 }
 
 // checkTotals takes every range out of the totals, which must leave nothing, and puts them back.
-func (p *Planner) checkTotals() error {
+func checkTotals(p *Planner) error {
 	accountAll := func(sign int64) {
 		for _, ri := range p.ranges {
 			p.account(ri, sign)

@@ -11,7 +11,7 @@ func TestEachBrokenInvariantIsFound(t *testing.T) {
 		"nodes out of order":       func(p *Planner, _ *rangeInfo) { p.nodes[0], p.nodes[1] = p.nodes[1], p.nodes[0] },
 		"a wrong slot":             func(_ *Planner, ri *rangeInfo) { ri.slots[0]++ },
 		"a wrong queue":            func(_ *Planner, ri *rangeInfo) { ri.queue = parked },
-		"a peer counted twice":     func(_ *Planner, ri *rangeInfo) { ri.nodes[0].link(ri.nodes[1], +1) },
+		"a peer counted twice":     func(_ *Planner, ri *rangeInfo) { ri.nodes[0].peers.link(ri.nodes[0], nodeSet{ri.nodes[1]}, +1) },
 		"an uncounted outage":      func(_ *Planner, ri *rangeInfo) { ri.unavailable = true },
 		"a change outside change":  func(_ *Planner, ri *rangeInfo) { ri.Bytes++ },
 		"a docket that has leaked": func(_ *Planner, ri *rangeInfo) { ri.nodes[0].receiving++ },

@@ -27,6 +27,8 @@ func (p *Planner) balanceLeaders() {
 		p.lastSilent != 0 && p.now.Sub(p.lastSilent) < silenceGrace {
 		return
 	}
+	// Nodes that share ranges only with each other may have too few leaders between them, or too many.
+	p.leadersStuck = p.running+p.transfers == 0 && p.now.Sub(p.leaderBalancing.lastOperation) > searchPause
 	// While replicas move they carry leaders along, and will put small
 	// differences right at no cost.
 	least := trigger * p.userRanges() / float64(len(nodes))
@@ -42,7 +44,7 @@ func (p *Planner) balanceLeaders() {
 	for len(givers) > 0 && !p.outOfBudget() {
 		from := givers[0]
 		switch {
-		case from.leaderSurplus() <= slack || from.transfers >= transferDocket:
+		case from.leaderSurplus() <= slack && !p.leadersStuck || from.transfers >= transferDocket:
 			givers = givers[1:]
 		case p.transferDirectly(from) || p.transferByChain(from, deadEnds):
 			p.leaderBalancing.lastOperation = p.now
@@ -69,7 +71,9 @@ func (p *Planner) transferHelps(from, to *node) bool {
 	if p.overloaded && float64(to.planned.leaders) >= to.leaderShare*overloadedShare {
 		return false
 	}
-	return to.takesLeaders(p.now) && to.leaderSurplus() < 0 && narrows(from.leaderSurplus(), to.leaderSurplus())
+	far := func(n *node) bool { return beyond(n.leaderSurplus(), n.leaderShare, trigger) }
+	needed := from.leaderSurplus() > slack && to.leaderSurplus() < 0 || p.leadersStuck && (far(from) || far(to))
+	return to.takesLeaders(p.now) && needed && narrows(from.leaderSurplus(), to.leaderSurplus())
 }
 
 // transferDirectly passes one of from's leaderships straight to a node that lacks one:

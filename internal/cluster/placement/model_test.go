@@ -35,6 +35,7 @@ type model struct {
 	reported func(*ranges.Report) // If not nil, it sees what the planner is told.
 
 	moves, transfers int
+	abandoned        int
 	history          []Operation
 	planning         time.Duration
 }
@@ -140,7 +141,9 @@ func (m *model) report(r *ranges.Report) {
 // replacePlanner starts a planner that knows only what it is told afresh.
 func (m *model) replacePlanner() {
 	kept := m.KeptZoneLimit()
+	copysets, _ := m.Copysets(0)
 	m.Planner = New()
+	m.ListCopysets(copysets)
 	m.KeepZoneLimit(kept)
 	for _, n := range m.nodes {
 		m.SetNode(m.now, n)
@@ -184,6 +187,7 @@ func (m *model) advance(r *ranges.Report) {
 	target, _ := r.Desc.Replica(r.Desc.Move.Target)
 	if step == ranges.EnterJoint && (!m.live(target.Node) || slices.Contains(m.hopeless, target.Node) || m.rng.Float64() < m.trouble) {
 		step = ranges.Abandon
+		m.abandoned++
 	}
 	if step == ranges.EnterJoint && m.copied != nil && !m.copied(target.Node) {
 		return

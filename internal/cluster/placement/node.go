@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -71,8 +69,11 @@ type node struct {
 	held     weight           // What it has now, as reported.
 	arriving weight           // The part of held that is still being copied to it.
 	planned  weight           // What it will have once all pending and follow-up operations are done.
-	peers    []peer           // Its peers once those are done.
+	peers    peerList         // Its peers once those are done.
 	busiest  [kinds]histogram // Of its planned ranges, by their traffic.
+
+	copysets []*copyset // The listed ones that it is in,
+	partners peerList   // and their other nodes.
 
 	share       float64 // How many replicas it should have.
 	leaderShare float64
@@ -88,12 +89,6 @@ type node struct {
 	bytesOffSince, requestsOffSince clock.Time
 	noSwap                          bool // Its requests are off, and the last search found no swap for them.
 	lastingOffSince                 [kinds]clock.Time
-}
-
-// A peer is a node with which another has ranges in common.
-type peer struct {
-	node   *node
-	shared int
 }
 
 // member reports whether n is meant to hold replicas.
@@ -137,26 +132,7 @@ func (n *node) recovered(now clock.Time, least time.Duration) {
 func (n *node) surplus() float64       { return float64(n.planned.replicas) - n.share }
 func (n *node) leaderSurplus() float64 { return float64(n.planned.leaders) - n.leaderShare }
 
-func (n *node) peerIndex(other *node) int {
-	return slices.IndexFunc(n.peers, func(p peer) bool { return p.node == other })
-}
-
-func (n *node) hasPeer(other *node) bool { return n.peerIndex(other) >= 0 }
-
-// link counts delta more ranges in common with other.
-func (n *node) link(other *node, delta int) {
-	i := n.peerIndex(other)
-	if i < 0 {
-		i, n.peers = len(n.peers), append(n.peers, peer{node: other})
-	}
-	n.peers[i].shared += delta
-	if n.peers[i].shared < 0 {
-		panic(fmt.Sprintf("placement: %v shares fewer than no ranges with %v", n.ID, other.ID))
-	}
-	if n.peers[i].shared == 0 {
-		n.peers = slices.Delete(n.peers, i, i+1)
-	}
-}
+func (n *node) hasPeer(other *node) bool { return n.peers.has(other) }
 
 // fits reports whether a docket has room. An empty one takes a range of any size.
 func fits(used, cost, docket int64) bool { return used == 0 || used+cost <= docket }

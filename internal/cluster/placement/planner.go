@@ -35,6 +35,8 @@ type Planner struct {
 	queues [queueCount]list.List // Their elements are *rangeInfo.
 	unpark int                   // How many parked ranges are to be classified again, because a node has changed.
 
+	copysets copysetList
+
 	zones     []*zone // Largest first.
 	members   int
 	zoneLimit int // The most replicas of a range that belong in one zone.
@@ -65,6 +67,7 @@ type Planner struct {
 	emptyRanges                       int        // How many ranges were empty when filling last saw many get data.
 	fillingUntil                      clock.Time
 	rangeBytes                        float64 // The largest range has at least this many.
+	leadersStuck                      bool    // No node above its share of leaders can reach one below.
 	swappingBytes                     bool    // Swaps for bytes are under way.
 	lastJoin, lastSilent              clock.Time
 	nextLoadSwap                      clock.Time
@@ -89,6 +92,7 @@ func New() *Planner {
 	return &Planner{
 		byID:      map[ranges.NodeID]*node{},
 		ranges:    map[ranges.RangeID]*rangeInfo{},
+		copysets:  copysetList{byNodes: map[nodeSet]*copyset{}, untidy: true},
 		zoneLimit: ranges.Copies,
 		deadAfter: math.MaxInt64,
 	}
@@ -254,6 +258,9 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	}
 	if !p.paused {
 		p.serve(draining, p.replace)
+	}
+	if p.wasComplete && !p.paused {
+		p.mendStrays()
 	}
 	p.serve(followingUp, p.scheduleFollowUp)
 	if p.wasComplete && !p.paused {

@@ -35,6 +35,8 @@ type rangeInfo struct {
 
 	pending   *pendingOp // Nil unless an operation is under way.
 	followUps []hop      // Moves of its other replicas, reserved for when the pending one is done.
+	copyset   *copyset   // That of its goal.
+	swapped   bool       // Its last move was for the sake of bytes or traffic, or was an operator's.
 
 	failures  uint8      // Operations in a row that came to nothing.
 	failedOn  *node      // The target of the last of them.
@@ -119,21 +121,15 @@ func (p *Planner) change(ri *rangeInfo, apply func()) {
 	before := p.account(ri, -1)
 	apply()
 	if after := p.account(ri, +1); after != before {
-		linkAll(after, +1)
-		linkAll(before, -1)
+		for _, n := range after.all() {
+			n.peers.link(n, after, +1)
+		}
+		for _, n := range before.all() {
+			n.peers.link(n, before, -1)
+		}
+		p.copysets.file(ri, after)
 	}
 	p.classify(ri)
-}
-
-// linkAll adds delta to the count of shared ranges of each pair among nodes.
-func linkAll(nodes nodeSet, delta int) {
-	for _, a := range nodes.all() {
-		for _, b := range nodes.all() {
-			if a != b {
-				a.link(b, delta)
-			}
-		}
-	}
 }
 
 // account adds ri to the totals, or with a sign of -1 takes it out of them. It
@@ -159,7 +155,9 @@ func (p *Planner) account(ri *rangeInfo, sign int64) nodeSet {
 		}
 	}
 	for _, h := range ri.followUps {
-		h.to.reserved += sign * ri.cost()
+		if ri.failures == 0 { // Otherwise it may have long to wait, and must not keep others from that node.
+			h.to.reserved += sign * ri.cost()
+		}
 		p.reserved += int(sign)
 	}
 	if ri.pending != nil {

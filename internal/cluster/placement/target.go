@@ -76,7 +76,7 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, need need) (best *node)
 			n.surplus() >= 0,
 			busy,
 			// In a large cluster, it would gain a peer. See copyset.go.
-			p.members > meshNodes && ri.find(func(m *node) bool { return m != from && !m.hasPeer(n) }) != nil,
+			p.members > meshNodes && ri.find(func(m *node) bool { return m != from && !m.partners.has(n) }) != nil,
 		}
 		cost := 0.0
 		for _, objects := range objections {
@@ -120,10 +120,10 @@ func (p *Planner) chooseCopysetTarget(nodes *nodeSet, from *node, staying, targe
 			best, least = n, cost
 		}
 	}
-	for _, peer := range staying[0].peers {
+	for _, peer := range staying[0].partners {
 		consider(peer.node)
 	}
-	seeking := slices.ContainsFunc(staying, func(n *node) bool { return len(n.peers) < wantedScatterWidth })
+	seeking := slices.ContainsFunc(staying, func(n *node) bool { return len(n.partners) < wantedScatterWidth })
 	if best == nil || least > 1 || seeking {
 		p.visits += len(targets) / 16
 		for _, n := range targets {
