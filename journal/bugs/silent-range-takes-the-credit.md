@@ -1,6 +1,4 @@
-# A very busy range that falls silent holds up its neighbours for a second (open)
-
-Status: open.
+# A very busy range that falls silent holds up its neighbours for a second
 
 **How it showed.** With 10,000 writes a second to a range that answered nothing, 5 of 163 writes to a sound range of the same node were refused, and a quarter waited for up to 1.3 s.
 
@@ -16,12 +14,14 @@ Its calls that were waiting for credit then took it again. And with no credit le
 With the first two, under the same load, 2 of 12 runs had refused about 20 of 160 writes to the sound range, and none of 12 did afterwards. They still waited for up to 0.6 s. A caller with one call at a time had been refused throughout in 4 of 12 runs, and afterwards once in each of 5.
 `overload-one-client`, `overload-redis` and `overload-retries` of `tools/check` passed, once each on a busy machine, and served about as much as without the changes. `bench surge` was not run.
 
-**What is left.** Calls still wait for 200 ms or more, and if many wait, those that no scout's turn reaches can be refused.
-Giving back the credit of the earlier calls was not tried: a busy range seems silent too, and [such an exemption has caused a collapse](../decisions/admission.md#a-way-round-the-credit). A fixed share for each range would slow a client that uses only one.
+All of that rested on timers: calls still waited for 200 ms or more, and on a crowded machine under the race detector the test of it failed. With some thousand ranges waiting for snapshots, a client got 3% of its writes through.
 
-**Test.** `TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers`, `TestScoutsGoOneAtATime`, `TestAScoutIsTakenFromTheQueue` and `TestACallThatWaitsAsARangeFallsSilentIsServed`. `TestARangeThatHasJustFallenSilentHoldsUpNoCall` is expected to fail.
+**Fix.** Nothing finds out that a range is silent. Each range owns what its own answers have earned, an equal part of the connection's portion, and, unless the node is congested, one small call. Beyond that it only borrows.
+The exemption, the scouts and the generations of overdue calls are deleted.
 
-**Independent test.** The first test fails with the router's change undone. On a busy machine, `overload-many-clients` passed twice, and `overload-grow`, `overload-large-values` and `slow-and-dead` once each.
+**Test.** `TestARangeThatHasJustFallenSilentHoldsUpNoCall`, which failed before, `TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers`, `TestASilentRangeHoldsNoneOfAnothersCredit` and `TestARangeEarnsItsCreditBesideThousandsOfSilentOnes`.
+
+**Independent test** of the earlier changes. The first test fails with the router's change undone. On a busy machine, `overload-many-clients` passed twice, and `overload-grow`, `overload-large-values` and `slow-and-dead` once each.
 By the code, a scout that is a key's queue takes no credit for its later commands either, until it is empty or has to find a node again. No harm from that was shown.
 
 An independent tester of the scout from the queue read the change, and found no fault. `TestACallThatWaitsAsARangeFallsSilentIsServed` fails with it undone. No real range was silenced for that check.

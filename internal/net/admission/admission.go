@@ -13,8 +13,7 @@
 // [MaxWait]. The wait is what slows callers who retry, so nothing has to recognize them.
 //
 // Lookups of routes and retries of undecided writes need credit too, or a node that is late would
-// bring more work on itself. Pings need none, and [Turnstile.TimeoutFactor] bounds those. Nor do retries at a
-// range that is silent while its node is prompt, nor the one call at a time that [Turnstile.Scout] lets go.
+// bring more work on itself. Pings need none, and [Turnstile.TimeoutFactor] bounds those.
 //
 // The Pool is on the node, and each Turnstile is at the caller's end of a connection. Package transport
 // drives both. The choice to send a call or queue it is made in package router, by sendWithCredit.
@@ -24,7 +23,11 @@
 // See journal/decisions/admission.md.
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
 
 const (
 	// Horizon is the queueing delay that credit aims for in an overload, before the Pool adds to it.
@@ -34,6 +37,34 @@ const (
 	// MaxWait is how long a call waits for credit before it is refused.
 	MaxWait = time.Second
 )
+
+// A Kind of call has credit of its own, so that reads never wait for writes.
+type Kind uint8
+
+// The kinds. A question that precedes a write counts as that write.
+const (
+	Reads Kind = iota
+	Writes
+	Kinds
+)
+
+// KindOf returns the Kind of req.
+func KindOf(req *wire.Request) Kind {
+	if req.Op.Writes() || req.Options.Has(wire.ReturnClock) {
+		return Writes
+	}
+	return Reads
+}
+
+// A Claim is the credit that one call needs.
+type Claim struct {
+	Kind Kind
+	Flow Flow
+	Cost Cost
+
+	// Prelude marks a question that holds the credit of the write behind it. Its answer earns none.
+	Prelude bool
+}
 
 // A Cost is an amount of work, or of credit for it. The unit is a small read.
 type Cost int64

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 // The simulator's package has the tests of whole surges.
@@ -18,7 +19,16 @@ func shutTurnstile(congested bool) (*Turnstile[string], Ticket) {
 	g := NewTurnstile[string]()
 	g.Advance(at(0))
 	g.SetGrant(Grant{Portion: 1, Congested: congested})
-	return &g, g.Sent(WriteCost)
+	return &g, g.Sent(0, WriteCost)
+}
+
+// release returns the calls that g lets go. They are not sent after all.
+func release(g *Turnstile[string]) (calls []string) {
+	for _, p := range g.Release() {
+		calls = append(calls, p.Call)
+		g.Answered(p.Ticket, false)
+	}
+	return calls
 }
 
 func wantCalls(t *testing.T, got []string, want ...string) {
@@ -31,19 +41,20 @@ func wantCalls(t *testing.T, got []string, want ...string) {
 func TestAQueueIsServedInOrderUntilItStands(t *testing.T) {
 	g, ticket := shutTurnstile(true)
 	for _, call := range []string{"a", "b", "c"} {
-		g.Wait(call, WriteCost, at(0))
+		g.Wait(0, call, WriteCost, at(0))
 	}
-	wantCalls(t, g.Release())
+	wantCalls(t, release(g))
 	g.Answered(ticket, false)
-	if g.Open() {
+	if g.Open(0, WriteCost) {
 		t.Error("a new call may pass those that wait")
 	}
-	wantCalls(t, g.Release(), "a")
+	wantCalls(t, release(g), "a")
 
 	g.Advance(at(standingWait))
-	g.Wait("d", WriteCost, at(standingWait))
-	g.Wait("e", WriteCost, at(standingWait))
-	wantCalls(t, g.Release(), "e")
+	g.Wait(0, "d", WriteCost, at(standingWait))
+	g.Wait(0, "e", WriteCost, at(standingWait))
+	wantCalls(t, g.Expire())
+	wantCalls(t, release(g), "e")
 	g.Advance(at(MaxWait - 1))
 	wantCalls(t, g.Expire())
 	g.Advance(at(MaxWait))
@@ -55,38 +66,21 @@ func TestAQueueThatRefusesCallsSendsNoStaleOne(t *testing.T) {
 	for _, refusing := range []bool{false, true} {
 		g, ticket := shutTurnstile(true)
 		if refusing {
-			g.Wait("a", WriteCost, at(0))
+			g.Wait(0, "a", WriteCost, at(0))
 		}
-		g.Wait("b", WriteCost, at(MaxWait/2))
-		g.Wait("c", WriteCost, at(MaxWait/2))
+		g.Wait(0, "b", WriteCost, at(MaxWait/2))
+		g.Wait(0, "c", WriteCost, at(MaxWait/2))
 		g.Advance(at(MaxWait))
 		g.Expire()
 		g.Answered(ticket, false)
 		if !refusing {
-			wantCalls(t, g.Release(), "c") // It may be working off a pause.
+			wantCalls(t, release(g), "c") // It may be working off a pause.
 			continue
 		}
-		wantCalls(t, g.Release())
+		wantCalls(t, release(g))
 		wantCalls(t, g.Expire(), "b", "c")
-		if !g.Open() {
+		if !g.Open(0, WriteCost) {
 			t.Error("the credit is not free for a new call")
-		}
-	}
-}
-
-func TestAnOverdueCallHoldsCreditOnlyOnACongestedNode(t *testing.T) {
-	for _, congested := range []bool{false, true} {
-		g, ticket := shutTurnstile(congested)
-		for d := Horizon; d < MaxWait; d += Horizon {
-			g.Advance(at(d))
-		}
-		if g.Open() == congested {
-			t.Errorf("congested: %v; open: %v", congested, g.Open())
-		}
-		g.Answered(ticket, false)
-		g.Sent(WriteCost)
-		if g.Open() {
-			t.Errorf("congested: %v; the credit was given back twice", congested)
 		}
 	}
 }
@@ -95,17 +89,17 @@ func TestOnlyServedCallsEarnCredit(t *testing.T) {
 	for _, served := range []bool{false, true} {
 		g, _ := shutTurnstile(true)
 		for range 100 {
-			g.Answered(g.Sent(WriteCost), served)
+			g.Answered(g.Sent(0, WriteCost), served)
 		}
-		if g.Open() != served {
-			t.Errorf("served: %v; open: %v", served, g.Open())
+		if g.Open(0, WriteCost) != served {
+			t.Errorf("served: %v; open: %v", served, g.Open(0, WriteCost))
 		}
 	}
 }
 
 func TestAQueueIsBounded(t *testing.T) {
 	g, _ := shutTurnstile(true)
-	for g.Wait("a", WriteCost, at(0)) {
+	for g.Wait(0, "a", WriteCost, at(0)) {
 		if g.Waiting() > maxWaiting {
 			t.Fatalf("%d calls wait", g.Waiting())
 		}
@@ -117,35 +111,35 @@ func TestAPauseStarvesNoCallerOfAShortQueue(t *testing.T) {
 	g := NewTurnstile[string]()
 	g.SetGrant(Grant{Portion: 4 * WriteCost, Congested: true})
 	var inFlight []Ticket
-	for g.Open() {
-		inFlight = append(inFlight, g.Sent(WriteCost))
+	for g.Open(0, WriteCost) {
+		inFlight = append(inFlight, g.Sent(0, WriteCost))
 	}
 	for _, caller := range []string{"a", "b", "c"} {
-		g.Wait(caller, WriteCost, at(0))
+		g.Wait(0, caller, WriteCost, at(0))
 	}
 	for d := standingWait; d <= 2*MaxWait; d += Horizon {
 		g.Advance(at(d))
 		wantCalls(t, g.Expire())
 		g.Answered(inFlight[0], false)
 		inFlight = inFlight[1:]
-		for _, caller := range g.Release() {
-			inFlight = append(inFlight, g.Sent(WriteCost))
-			g.Wait(caller, WriteCost, at(d))
+		for _, p := range g.Release() {
+			inFlight = append(inFlight, p.Ticket)
+			g.Wait(0, p.Call, WriteCost, at(d))
 		}
 	}
 }
 
 func TestACallThatWaitsFirstPassesOthersAndIsNeverRefused(t *testing.T) {
 	g, ticket := shutTurnstile(true)
-	g.Wait("old", WriteCost, at(0))
-	g.WaitFirst("a", WriteCost)
-	g.WaitFirst("b", WriteCost)
+	g.Wait(0, "old", WriteCost, at(0))
+	g.Wait(Flow(0).Urgent(), "a", WriteCost, at(0))
+	g.Wait(Flow(0).Urgent(), "b", WriteCost, at(0))
 	g.Advance(at(MaxWait))
-	g.Wait("new", WriteCost, at(MaxWait))
-	wantCalls(t, g.Release())
+	g.Wait(0, "new", WriteCost, at(MaxWait))
+	wantCalls(t, release(g))
 	wantCalls(t, g.Expire(), "old")
 	g.Answered(ticket, false)
-	wantCalls(t, g.Release(), "a")
+	wantCalls(t, release(g), "a")
 	wantCalls(t, g.Drain(), "b", "new")
 }
 
@@ -161,10 +155,10 @@ func TestEachCallLeavesTheTurnstileOnce(t *testing.T) {
 	}
 	for step := range 20_000 {
 		switch roll := rng.IntN(100); {
-		case roll < 50 && g.WaitFor(Party(min(step%8, 2)), step, WriteCost, now):
+		case roll < 50 && g.Wait(FlowOf(Party(min(step%8, 2)), ranges.RangeID(step%3)), step, WriteCost, now):
 			mayExpire[step] = true
 		case roll < 55:
-			g.WaitFirst(step, WriteCost)
+			g.Wait(Flow(0).Urgent(), step, WriteCost, at(0))
 			mayExpire[step] = false
 		case roll < 75 && len(inFlight) > 0:
 			g.Answered(inFlight[0], rng.IntN(2) == 0)
@@ -182,17 +176,17 @@ func TestEachCallLeavesTheTurnstileOnce(t *testing.T) {
 				expired++
 			}
 		default:
-			for _, call := range g.Release() {
-				leave(call)
-				inFlight = append(inFlight, g.Sent(WriteCost))
+			for _, p := range g.Release() {
+				leave(p.Call)
+				inFlight = append(inFlight, p.Ticket)
 			}
 		}
-		if g.Waiting() != len(mayExpire) || (len(inFlight) == 0 && g.credit() <= 0) {
-			t.Fatalf("step %d: the turnstile has %d of %d waiting calls, and a credit of %d with %d in flight", step, g.Waiting(), len(mayExpire), g.credit(), len(inFlight))
+		if g.Waiting() != len(mayExpire) || (len(inFlight) == 0 && g.gate.inFlight != 0) {
+			t.Fatalf("step %d: the turnstile has %d of %d waiting calls, and a cost of %d for %d in flight", step, g.Waiting(), len(mayExpire), g.gate.inFlight, len(inFlight))
 		}
 	}
-	g.WaitFirst(-1, WriteCost)
-	g.Wait(-2, WriteCost, now)
+	g.Wait(Flow(0).Urgent(), -1, WriteCost, at(0))
+	g.Wait(0, -2, WriteCost, now)
 	mayExpire[-1], mayExpire[-2] = false, true
 	for _, call := range g.Drain() {
 		leave(call)
@@ -207,19 +201,20 @@ func TestAPartyThatFillsTheQueueGetsHalfOfTheCredit(t *testing.T) {
 	const flood, other, cost = 1, 2, 64 * WriteCost
 	g, ticket := shutTurnstile(true)
 	for range 100 {
-		g.WaitFor(flood, "flood", cost, at(0))
+		g.Wait(FlowOf(flood, 2), "flood", cost, at(0))
 	}
-	g.WaitFor(other, "other", cost/2, at(0))
+	g.Wait(FlowOf(other, 2), "other", cost/2, at(0))
 	served := map[string]int{}
 	for range 90 {
 		g.Answered(ticket, false)
-		call := g.Release()[0]
+		pass := g.Release()[0]
+		call := pass.Call
 		served[call]++
-		ticket = g.Sent(cost)
+		ticket = pass.Ticket
 		if call == "flood" {
-			g.WaitFor(flood, call, cost, at(0))
+			g.Wait(FlowOf(flood, 2), call, cost, at(0))
 		} else {
-			g.WaitFor(other, call, cost/2, at(0))
+			g.Wait(FlowOf(other, 2), call, cost/2, at(0))
 		}
 	}
 	if served["other"] < 55 || served["flood"] < 25 {
@@ -227,53 +222,92 @@ func TestAPartyThatFillsTheQueueGetsHalfOfTheCredit(t *testing.T) {
 	}
 }
 
-func TestAScoutIsTakenFromTheQueue(t *testing.T) {
-	g := NewTurnstile[string]()
-	g.Advance(at(0))
-	g.Sent(AssumedPortion)
-	for _, call := range []string{"a", "b", "y", "c", "z"} {
-		g.Wait(call, WriteCost, at(0))
+// fill sends writes of a flow for as long as it has credit, and returns their tickets.
+func fill(g *Turnstile[string], flow Flow) (tickets []Ticket) {
+	for g.Open(flow, WriteCost) {
+		tickets = append(tickets, g.Sent(flow, WriteCost))
 	}
-	want := func(now time.Duration, least, want string) {
-		t.Helper()
-		if got, _ := g.TakeScout(at(now), at(0), func(call string) bool { return call >= least }); got != want {
-			t.Fatalf("after %v the scout is %q, want %q", now, got, want)
+	return tickets
+}
+
+func TestASilentRangeHoldsNoneOfAnothersCredit(t *testing.T) {
+	for _, congested := range []bool{false, true} {
+		g := NewTurnstile[string]()
+		g.SetGrant(Grant{Portion: fullPool})
+		if held := Cost(len(fill(&g, FlowOf(0, 2)))) * WriteCost; held != fullPool {
+			t.Fatalf("a lone range may use %d of %d", held, fullPool)
 		}
-	}
-	want(Late-1, "y", "")
-	want(Late, "zz", "")
-	want(Late, "y", "y")
-	want(2*Late-1, "y", "")
-	want(2*Late, "y", "z")
-	if rest := g.Drain(); !slices.Equal(rest, []string{"a", "b", "c"}) {
-		t.Errorf("the queue holds %v", rest)
+		g.SetGrant(Grant{Portion: leastPool, Congested: congested})
+		if got := Cost(len(fill(&g, FlowOf(0, 3)))) * WriteCost; got != leastPool/2 {
+			t.Errorf("congested: %v; beside it, another range may use %d of %d", congested, got, leastPool)
+		}
+		g.Advance(at(time.Hour))
+		if g.Open(FlowOf(0, 2), WriteCost) {
+			t.Errorf("congested: %v; time alone has given the silent range more credit", congested)
+		}
 	}
 }
 
-func TestScoutsGoOneAtATime(t *testing.T) {
+func TestARangeEarnsItsCreditBesideThousandsOfSilentOnes(t *testing.T) {
+	const healthy, silent = 2, 3000
 	g := NewTurnstile[string]()
-	g.Advance(at(0))
-	ticket := g.Sent(WriteCost)
-	g.Sent(AssumedPortion)
-	want := func(when string, now, lastServed time.Duration, want bool) {
-		t.Helper()
-		if got := g.Scout(at(now), at(lastServed)); got != want {
-			t.Fatalf("%s: a scout may go: %v", when, got)
+	for id := range ranges.RangeID(silent) {
+		fill(&g, FlowOf(0, healthy+1+id))
+	}
+	for range 10_000 {
+		g.Wait(FlowOf(0, healthy), "", WriteCost, at(0))
+	}
+	for trip := time.Duration(0); g.Waiting() > 0; trip++ {
+		if trip == 100 {
+			t.Fatalf("%d calls still wait", g.Waiting())
+		}
+		g.Advance(at(trip * 2 * time.Millisecond))
+		for _, p := range g.Release() {
+			g.Answered(p.Ticket, true)
 		}
 	}
-	want("without a queue", Late, 0, false)
-	g.Wait("a", WriteCost, at(0))
-	want("early", Late-1, 0, false)
-	want("once the queue has stood", Late, 0, true)
-	want("while one is out", 2*Late-1, Late-1, false)
-	want("once that is served", Late+1, Late, true)
-	want("once that is late", 2*Late+1, Late, true)
-	g.SetGrant(Grant{Portion: AssumedPortion, Congested: true})
-	want("at a congested node", 4*Late, 0, false)
-	g.SetGrant(Grant{Portion: AssumedPortion - 1})
-	want("at a crowded node", 4*Late, 0, false)
-	g.SetGrant(Grant{Portion: AssumedPortion})
-	g.Advance(at(4 * Late))
-	g.Answered(ticket, true)
-	want("while the queue moves", 5*Late-1, 0, false)
+}
+
+func TestRangesAreNoWayRoundTheCreditOfACongestedNode(t *testing.T) {
+	g, sent := NewTurnstile[string](), 0
+	g.SetGrant(Grant{Portion: leastPool, Congested: true})
+	for id := range ranges.RangeID(3000) {
+		if flow := FlowOf(0, id); g.Open(flow, WriteCost) {
+			g.Sent(flow, WriteCost)
+			sent++
+		}
+	}
+	if Cost(sent)*WriteCost > leastPool {
+		t.Errorf("%d writes were sent", sent)
+	}
+}
+
+// A client that has been stopped for 3 s makes all those calls at once, and goes on at 60% of what its node can serve.
+func TestABacklogIsWorkedOffInOrderAndNothingIsRefused(t *testing.T) {
+	const offered, capacity = 6, 10 // In a millisecond.
+	g, made, served := NewTurnstile[int](), 0, 0
+	var inFlight []Ticket
+	for ms := 3000; ms < 8000; ms++ {
+		now := at(time.Duration(ms) * time.Millisecond)
+		g.Advance(now)
+		for ; made < offered*ms; made++ {
+			g.Wait(0, made, WriteCost, now)
+		}
+		for range min(capacity, len(inFlight)) {
+			g.Answered(inFlight[0], true)
+			inFlight = inFlight[1:]
+		}
+		if ms%50 == 0 && len(g.Expire()) > 0 {
+			t.Fatalf("calls were refused after %d ms", ms)
+		}
+		for _, p := range g.Release() {
+			if p.Call != served {
+				t.Fatalf("call %d went before call %d", p.Call, served)
+			}
+			inFlight, served = append(inFlight, p.Ticket), served+1
+		}
+	}
+	if g.Waiting() > 0 {
+		t.Errorf("%d calls still wait", g.Waiting())
+	}
 }

@@ -34,16 +34,17 @@ func TestALateNodeTakesCreditAwayAndGivesItBack(t *testing.T) {
 	})
 	c := connect(t, addr, nil)
 	roundTrip(t, c, "k")
-	// The scans get no answer. Unless the node is congested, too few are recent to use up a full pool.
+	// The scans get no answer. Unless the node is congested, too few are sent to use up a full pool.
+	claim := admission.Claim{Kind: admission.Writes, Cost: 256}
 	isLate.Store(true)
-	for c.HasCredit() {
-		if err := c.SendCosting(256, &wire.Request{Op: wire.Scan, Range: 2}, clock.Never, make(waiter, 2)); err != nil {
+	for c.HasCredit(claim) {
+		if err := c.SendCosting(claim, &wire.Request{Op: wire.Scan, Range: 2}, clock.Never, make(waiter, 2)); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(admission.Horizon)
 	}
 	isLate.Store(false)
-	for !c.HasCredit() {
+	for !c.HasCredit(claim) {
 		time.Sleep(admission.Horizon)
 	}
 }

@@ -1,17 +1,17 @@
 package transport
 
 import (
-	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/net/admission"
 )
 
 // A pending is a request that has not been answered.
 type pending struct {
-	id     uint64
-	waiter Waiter // Nil if the slot is free.
-	ticket admission.Ticket
-	since  clock.Time // No later than its sending.
-	told   bool       // Unanswered has been called.
+	id      uint64
+	waiter  Waiter // Nil if the slot is free.
+	ticket  admission.Ticket
+	kind    admission.Kind
+	prelude bool // See admission.Claim.
+	told    bool // Unanswered has been called.
 }
 
 // A pendingTable holds a connection's unanswered requests, at most maxOpenCalls. A request's

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -14,89 +15,48 @@ type creditWait struct {
 	party    admission.Party // For which the call is made.
 	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
-	probing  bool            // The range's backoff has just let the call go.
-	exempt   bool            // The latest attempt is a scout or a retry at a silent range, and takes no credit.
-
-	bound atomic.Pointer[rangeState] // Where the call was going when it joined a queue. It may be read without the lock.
+	urgent   bool            // The call was undecided when it last asked for credit.
 }
 
-// cost estimates the work that the call's request makes. The call must have a home.
-func (c *call) cost() admission.Cost {
-	if c.credit.exempt {
-		return 0
-	}
+// claim estimates the work that the call's request makes. The call must have a home.
+func (c *call) claim() admission.Claim {
 	answer := c.home.answerBytes(&c.req) + c.router.oldValues.expected(&c.req)
 	if c.req.Op == wire.Get && c.chained != nil {
 		answer = max(answer, int(c.chained.answerBytes))
 	}
-	return admission.CostOf(c.req.Op.Writes(), c.req.Size()+answer)
+	flow := admission.FlowOf(c.credit.party, c.home.id)
+	if c.credit.urgent {
+		flow = flow.Urgent()
+	}
+	return admission.Claim{Kind: admission.KindOf(&c.req), Flow: flow, Cost: admission.CostOf(c.req.Op.Writes(), c.req.Size()+answer)}
 }
 
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
-// applied waits ahead of the others and is never refused, since its caller must learn the outcome.
-//
-// Calls for a range that is silent while its node serves others promptly would soon hold all the credit
-// that the node's other ranges need. So its retries take none, and its new calls wait in the range's queue,
-// from which the backoff lets one go at a time. So do those that had been waiting for credit. No new call of its
-// is sent without credit, since the ranges of a node that is merely busy can seem silent too.
-//
-// If the range has taken all the credit first, only a scout can show that the node serves others. Unlocks.
+// applied waits ahead of the others and is never refused, since its caller must learn the outcome. Unlocks.
 func (c *call) sendWithCredit(t target) {
-	admitted, probing := c.credit.admitted == t.conn, c.credit.probing
-	c.credit.admitted, c.credit.probing = nil, false
-	now := c.since
-	if c.lastErr != nil {
-		now = clock.Now() // Otherwise the call has only just begun.
-	}
-	silent, isNew := c.home.silentOn(t.conn, now), c.first.call == nil
-	c.credit.exempt = silent && !isNew
-	switch {
-	case silent && isNew && !probing:
-		c.retry(errSilentRange, false)
-		return
-	case c.lastErr == errSilentRange && t.conn.FindsStale(c.began, now):
-		c.lastErr = errNoCredit
-		c.fail(ErrOverloaded)
-		return
-	}
-	hasCredit := admitted || t.conn.HasCredit()
-	if !hasCredit && c.home.owedSince.Load() == 0 {
-		c.credit.exempt = t.conn.Scout(now)
-	}
-	if hasCredit || c.credit.exempt {
-		c.home.awaitAnswer(now)
+	admitted := c.credit.admitted == t.conn
+	c.credit.admitted, c.credit.urgent = nil, c.mayApply()
+	if admitted {
 		c.send(t)
 		return
 	}
-	c.credit.probing = probing // It is still the range's probe when it is admitted.
-	c.awaitCredit(t, now)
-}
-
-// awaitCredit queues the call at t's connection, or sends it if there is credit after all. Unlocks.
-func (c *call) awaitCredit(t target, now clock.Time) {
-	if c.mayApply() {
-		if t.conn.AwaitFirstCredit(c, c.cost()) {
-			c.credit.since = now // A late answer may decide the write meanwhile.
-			c.mu.Unlock()
-		} else {
-			c.send(t)
+	switch queued, err := t.conn.AwaitCredit(c, c.claim()); {
+	case err != nil:
+		c.lastErr = errNoCredit
+		c.fail(ErrOverloaded)
+		return
+	case !queued:
+		c.send(t)
+		return
+	case !c.mayApply():
+		c.lastErr = errNoCredit
+		c.home.noteOverload()
+		if c.home.unavailable.Load() {
+			c.releaseCaller()
 		}
-		return
+		c.leaveRange() // Otherwise the range would see a session for each call that has waited.
 	}
-	c.credit.bound.Store(c.home)
-	queued, err := t.conn.AwaitCredit(c.credit.party, c, c.cost(), now)
-	if err != nil {
-		c.lastErr = errNoCredit
-		c.fail(ErrOverloaded)
-		return
-	}
-	if !queued {
-		c.send(t)
-		return
-	}
-	c.credit.since, c.lastErr = now, errNoCredit
-	c.home.noteOverload()
-	c.leaveRange() // Otherwise the range would see a session for each call that has waited.
+	c.credit.since = clock.Now()
 	c.mu.Unlock()
 }
 
@@ -108,15 +68,13 @@ func (c *call) Admitted(conn *transport.Conn) {
 	}
 	now := clock.Now()
 	if c.req.Op.Writes() && !c.mayApply() && c.until.Sub(now) < now.Sub(c.credit.since) {
-		c.fail(ErrOverloaded)
+		c.lastErr = errNoCredit
+		c.fail(context.DeadlineExceeded)
 		return
 	}
 	c.credit.admitted = conn
 	c.attempt()
 }
-
-// MayScout implements transport.Applicant.
-func (c *call) MayScout() bool { return !c.ended.Load() && c.credit.bound.Load().owedSince.Load() == 0 }
 
 // Refused implements transport.Applicant. The caller of a key queue would rather be slowed
 // than refused, so its call queues again if another wait would leave it most of its time.

@@ -24,7 +24,6 @@ var (
 	errNoRoute     = errors.New("no node has said where the key is; if this lasts, `drover status` shows whether its range has lost its replicas")
 	errReplaced    = errors.New("`drover recover` has replaced the range")
 	errNoCredit    = errors.New("the node is being sent more than it can serve")
-	errSilentRange = errors.New("the range has not answered earlier calls")
 	errUnreachable = errors.New("no replica of the range can be reached")
 )
 

@@ -81,11 +81,7 @@ func startHolding(t *testing.T) (c *routertest.Cluster, r *Router, open func()) 
 
 func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
 	t.Parallel()
-	cluster, r, open := startHolding(t)
-	// Overdue calls give their credit back unless the node is congested. On a machine that
-	// starts calls more slowly than that, there would otherwise never be an excess.
-	congest := time.AfterFunc(2*admission.MaxWait, func() { cluster.Congest(1) })
-	defer congest.Stop()
+	_, r, open := startHolding(t)
 	const calls = 20_000
 	ended := make(chan error, calls)
 	began := time.Now()
@@ -99,9 +95,6 @@ func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
 				c.mu.Unlock()
 			}
 		}
-	}
-	if time.Since(began) < admission.MaxWait {
-		congest.Stop() // There is an excess, which must be refused without that.
 	}
 	applied, refused := int64(0), 0
 	for range calls {
@@ -226,54 +219,81 @@ func TestAnOldCallDoesNotBackdateAnOverload(t *testing.T) {
 	}
 }
 
-func TestASilentRangeTakesNoCreditAtItsNextNodeEither(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3, "m")
-	arrived := make(chan bool, 1)
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		select {
-		case arrived <- true:
-		default:
-		}
-		return string(call.Request.Key) == "a"
-	})
-	begin(r, increment("a"), 0)
-	<-arrived
-	time.Sleep(2 * admission.Late)
-	mustDo(t, r, increment("z"))
-	begin(r, increment("a"), 0)
-	c.Kill(1)
-	for n := range 10_000 {
-		if silent, _ := begin(r, increment("a"), 0); waitsForCredit(silent) {
-			t.Fatalf("%d calls to the silent range have used up the credit", n)
-		}
-	}
-}
-
-func TestABusySilentRangeLeavesTheCreditToOthers(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3, "m")
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		return string(call.Request.Key) == "a"
-	})
-	begin(r, increment("a"), 0)
-	time.Sleep(2 * admission.Late)
-	mustDo(t, r, increment("z"))
-	for n := range 10_000 { // Several times what any credit allows.
-		if silent, _ := begin(r, increment("a"), 0); waitsForCredit(silent) {
-			t.Fatalf("%d calls to the silent range have used up the credit", n)
-		}
-	}
-	healthy, done := begin(r, increment("z"), 0)
-	if waitsForCredit(healthy) {
-		t.Error("a call to the healthy range had to wait for credit")
+// wantServedAtOnce checks that req does not wait for credit, and succeeds.
+func wantServedAtOnce(t *testing.T, r *Router, req wire.Request) {
+	t.Helper()
+	c, done := begin(r, req, 0)
+	if waitsForCredit(c) {
+		t.Error("the call had to wait for credit")
 	}
 	if err := <-done; err != nil {
 		t.Error(err)
 	}
 }
 
-// A busy range with slow commits seems silent too, so silence must not open a way round the credit.
+func TestASilentRangeTakesNoCreditAtItsNextNodeEither(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3, "m")
+	c.Lead("z", 2)
+	mustDo(t, r, increment("z"))
+	retried := make(chan bool, 1)
+	c.Intercept(func(node ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if node == 2 && len(retried) == 0 {
+			retried <- true
+		}
+		return string(call.Request.Key) == "a"
+	})
+	useUpCredit(r, "a")
+	c.Kill(1)
+	<-retried
+	for range 10_000 {
+		begin(r, increment("a"), 0)
+	}
+	wantServedAtOnce(t, r, increment("z"))
+}
+
+func TestABusySilentRangeLeavesTheCreditToOthers(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3, "m")
+	c.Intercept(func(ranges.NodeID, *transport.Call, func() wire.Response) bool { return true })
+	for range 10_000 { // Several times what any credit allows.
+		begin(r, increment("a"), 0)
+	}
+	for n := range admission.AssumedPortion / admission.WriteCost / 4 {
+		if other, _ := begin(r, increment("z"), 0); waitsForCredit(other) {
+			t.Fatalf("the other range has credit for only %d calls", n)
+		}
+	}
+}
+
+func TestReadsDoNotWaitForTheCreditOfWrites(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	c.Congest(1)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		return call.Request.Op.Writes()
+	})
+	for range 10_000 {
+		begin(r, increment("k"), 0)
+	}
+	wantServedAtOnce(t, r, get("k"))
+}
+
+// It would end as unknown if its deadline found it in flight.
+func TestAWriteThatGetsCreditTooLateBlamesItsDeadline(t *testing.T) {
+	_, r := start(t, 3)
+	req, done := increment("k"), make(chan error, 1)
+	c := r.begin(&req, clock.Now(), time.Minute, receiverFunc(func(_ wire.Response, err error) { done <- err }))
+	c.credit.since = clock.Now().Add(-time.Hour)
+	c.mu.Unlock()
+	c.Admitted(r.nodes.get(1).connected())
+	err := <-done
+	for _, want := range []error{ErrNotApplied, ErrOverloaded, context.DeadlineExceeded} {
+		wantOutcome(t, err, want)
+	}
+}
+
+// Silence must not open a way round the credit.
 func TestNewCallsToASilentRangeWaitUnsent(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3, "m")
@@ -291,8 +311,8 @@ func TestNewCallsToASilentRangeWaitUnsent(t *testing.T) {
 	for range calls {
 		_, last = begin(r, increment("a"), 0)
 	}
-	mustDo(t, r, increment("z")) // It arrives behind all that were sent.
-	if n := arrived.Load(); n > calls/10 {
+	mustDo(t, r, increment("z"))                                                                                          // It arrives behind all that were sent.
+	if n := admission.Cost(arrived.Load() - 2); n*admission.WriteCost > 16*admission.AssumedPortion+admission.WriteCost { // A node's whole pool.
 		t.Errorf("%d calls were sent", n)
 	}
 	answering.Store(true)
@@ -354,7 +374,8 @@ func startWithoutCredit(t *testing.T) (c *routertest.Cluster, r *Router, arrived
 		return node == 1
 	})
 	costly := &wire.Request{Op: wire.Get, Range: ranges.FirstRange, Key: []byte("z")}
-	if err := r.nodes.get(2).connected().SendCosting(1<<20, costly, clock.Never, ignored{}); err != nil {
+	claim := admission.Claim{Kind: admission.Writes, Flow: admission.FlowOf(0, ranges.FirstRange).Urgent(), Cost: 1 << 20}
+	if err := r.nodes.get(2).connected().SendCosting(claim, costly, clock.Never, ignored{}); err != nil {
 		t.Fatal(err)
 	}
 	holder := <-held

@@ -12,7 +12,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
 
@@ -54,8 +53,6 @@ type rangeState struct {
 	unavailable               atomic.Bool // A replica has said so, and there has been neither news nor a final answer since.
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
-	owedSince    atomic.Int64 // A clock.Time: when the first call since the last final answer was sent, or zero.
-	silentSince  atomic.Int64 // What owedSince was when the range was last found silent.
 
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.
@@ -218,9 +215,6 @@ func (s *rangeState) reach(id ranges.NodeID) target {
 func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if resp.Code.Final() {
-		s.owedSince.Store(0)
-	}
 	if resp.Code == wire.Overloaded {
 		s.noteOverload()
 	}
@@ -283,27 +277,6 @@ func (s *rangeState) merge(route ranges.Route) (news bool) {
 	s.desc.Store(merged.Desc)
 	s.leader, s.term, s.newest = merged.Leader, merged.Term, max(s.newest, merged.Term)
 	return news
-}
-
-// awaitAnswer notes that a call is being sent.
-func (s *rangeState) awaitAnswer(now clock.Time) { s.owedSince.CompareAndSwap(0, int64(now)) }
-
-// silentOn reports whether the range has answered none of its calls for longer than a node may
-// take, although conn's node has served a call that was sent after that. That finding holds for any node that
-// is not congested, until the range answers: its calls may go on to a node that has served nothing yet.
-func (s *rangeState) silentOn(conn *transport.Conn, now clock.Time) bool {
-	since := clock.Time(s.owedSince.Load())
-	overdue := since.Add(admission.Late)
-	switch {
-	case since == 0 || now <= overdue:
-		return false
-	case s.silentSince.Load() == int64(since):
-		return !conn.Congested()
-	case conn.ServesPromptly(overdue):
-		s.silentSince.Store(int64(since))
-		return true
-	}
-	return false
 }
 
 func (s *rangeState) noteOverload() { s.overloadedAt.Store(int64(clock.Now())) }

@@ -8,7 +8,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // The calls come before the range can be known to be silent.
@@ -26,7 +25,7 @@ func TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers(t *testing.T) {
 	}
 }
 
-// The healthy range's only call is in the queue before any scout may go.
+// The healthy range's only call comes between two bursts.
 func TestACallThatWaitsAsARangeFallsSilentIsServed(t *testing.T) {
 	c, r := start(t, 3, "m")
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
@@ -47,9 +46,6 @@ func TestACallThatWaitsAsARangeFallsSilentIsServed(t *testing.T) {
 
 // The range cannot be known to be silent yet, and its calls hold all the credit.
 func TestARangeThatHasJustFallenSilentHoldsUpNoCall(t *testing.T) {
-	if knownbug.Expect(t, "silent-range-takes-the-credit", "had to wait for credit") {
-		return
-	}
 	c, r := start(t, 3, "m")
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		return string(call.Request.Key) == "a"

@@ -32,7 +32,9 @@ func (c *call) askClock(t target) {
 	req := wire.AskClock(c.home.id, c.req.Key)
 	req.Options.Flags |= c.req.Options.Flags & wire.ForRestore
 	req.Forward, req.Since = t.forward, ask.sent
-	if err := t.conn.SendCosting(c.cost(), &req, c.until, ask); err != nil {
+	claim := c.claim()
+	claim.Prelude = true
+	if err := t.conn.SendCosting(claim, &req, c.until, ask); err != nil {
 		c.retryUnsent(t.conn, err)
 		return
 	}

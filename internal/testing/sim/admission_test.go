@@ -108,8 +108,8 @@ func (s *surgeState) deliver() {
 		turnstile.Answered(f.ticket, true)
 		second.served[f.client]++
 		second.latencies, second.longest = append(second.latencies, s.now-f.began), max(second.longest, s.now-f.sent)
-		for _, c := range turnstile.Release() {
-			s.send(c)
+		for _, p := range turnstile.Release() {
+			s.send(p.Call, p.Ticket)
 		}
 	}
 }
@@ -124,8 +124,8 @@ func (s *surgeState) runClient(i, milliseconds int) {
 	for _, c := range turnstile.Expire() {
 		s.refuse(c)
 	}
-	for _, c := range turnstile.Release() {
-		s.send(c)
+	for _, p := range turnstile.Release() {
+		s.send(p.Call, p.Ticket)
 	}
 	for range int(s.clients[i].rate(s.now/1000)*float64(milliseconds)/1000 + s.rng.Float64()) {
 		s.start(surgeCall{client: i, began: s.now})
@@ -133,9 +133,9 @@ func (s *surgeState) runClient(i, milliseconds int) {
 }
 
 func (s *surgeState) start(c surgeCall) {
-	if turnstile := &s.turnstiles[c.client]; s.noCredit || turnstile.Open() {
-		s.send(c)
-	} else if !turnstile.Wait(c, admission.WriteCost, s.time()) {
+	if turnstile := &s.turnstiles[c.client]; s.noCredit || turnstile.Open(0, admission.WriteCost) {
+		s.send(c, turnstile.Sent(0, admission.WriteCost))
+	} else if !turnstile.Wait(0, c, admission.WriteCost, s.time()) {
 		s.refuse(c)
 	}
 }
@@ -147,10 +147,10 @@ func (s *surgeState) refuse(c surgeCall) {
 	}
 }
 
-func (s *surgeState) send(c surgeCall) {
+func (s *surgeState) send(c surgeCall, ticket admission.Ticket) {
 	c.sent = s.now
 	s.pool.Heard(&s.members[c.client])
-	s.queue = append(s.queue, surgeFlight{surgeCall: c, ticket: s.turnstiles[c.client].Sent(admission.WriteCost)})
+	s.queue = append(s.queue, surgeFlight{surgeCall: c, ticket: ticket})
 }
 
 func (s surgeSecond) p99() int {
