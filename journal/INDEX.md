@@ -146,7 +146,6 @@ Written by `go run ./tools/journal`.
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
-- [A very busy range that falls silent holds up its neighbours for a second (open)](bugs/silent-range-takes-the-credit.md)
 - [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
 - [A slow node keeps its leaders while its peers are busy](bugs/slow-node-among-busy-ones.md)
 - [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
@@ -430,6 +429,7 @@ Written by `go run ./tools/journal`.
 - [A lack of file descriptors or inodes ended the process](bugs/shortage-ends-the-process.md)
 - [A silent flood from one host keeps other hosts out](bugs/silent-flood.md)
 - [A drained node was called empty while it led a range](bugs/silent-node-is-called-empty.md)
+- [A very busy range that falls silent holds up its neighbours for a second](bugs/silent-range-takes-the-credit.md)
 - [A slow backup gave up although no range was down](bugs/slow-backup-gives-up.md)
 - [A slow backup took far over a minute to give up on a range that was down](bugs/slow-backup-is-slow-to-give-up.md)
 - [The second sync made slow disks count as stalled](bugs/slow-disk-counts-as-stalled.md)
