@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 )
@@ -24,13 +25,14 @@ const refusedAttempt = "attempt-refused"
 // A waiter is an attempt that needs credit.
 type waiter struct {
 	op   *operation
+	flow admission.Flow
 	send func()
 }
 
 func (w *waiter) cost() admission.Cost { return costScale * admission.CostOf(w.op.req.Op.Writes(), 0) }
 
 // withCredit calls send once target has room for op's attempt, or else refuses that.
-func (op *operation) withCredit(target *node, send func()) {
+func (op *operation) withCredit(to ranges.RangeID, target *node, send func()) {
 	if !op.needsCredit {
 		send()
 		return
@@ -39,11 +41,11 @@ func (op *operation) withCredit(target *node, send func()) {
 		target.port = &port{c: op.c, turnstile: admission.NewTurnstile[*waiter]()}
 		target.port.review()
 	}
-	pt, w := target.port, &waiter{op, send}
+	pt, w := target.port, &waiter{op, admission.FlowOf(0, to), send}
 	pt.turnstile.Advance(clock.Time(op.c.now))
-	if pt.turnstile.Open() {
-		pt.send(w)
-	} else if !pt.turnstile.Wait(w, w.cost(), clock.Time(op.c.now)) {
+	if pt.turnstile.Open(w.flow, w.cost()) {
+		pt.send(w, pt.turnstile.Sent(w.flow, w.cost()))
+	} else if !pt.turnstile.Wait(w.flow, w, w.cost(), clock.Time(op.c.now)) {
 		pt.refuse(w)
 	}
 }
@@ -56,11 +58,12 @@ func (op *operation) patience(target *node) time.Duration {
 	return 2 * attemptTimeout * time.Duration(target.port.turnstile.TimeoutFactor())
 }
 
-func (pt *port) send(w *waiter) {
+func (pt *port) send(w *waiter, ticket admission.Ticket) {
 	if w.op.finished { // An earlier attempt has been answered.
+		pt.turnstile.Answered(ticket, false)
 		return
 	}
-	ticket, sent := pt.turnstile.Sent(w.cost()), pt.c.now
+	sent := pt.c.now
 	w.op.returnCredit = func(served bool) {
 		pt.note(w.cost(), pt.c.now-sent)
 		pt.turnstile.Advance(clock.Time(pt.c.now))
@@ -89,8 +92,8 @@ func (pt *port) release() {
 	for _, w := range pt.turnstile.Expire() {
 		pt.refuse(w)
 	}
-	for _, w := range pt.turnstile.Release() {
-		pt.send(w)
+	for _, p := range pt.turnstile.Release() {
+		pt.send(p.Call, p.Ticket)
 	}
 }
 
