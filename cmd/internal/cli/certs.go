@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/big"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +37,7 @@ keys. An admin also changes the cluster and takes profiles.`,
 		Args: ArgCount(0),
 	}
 	cmd.PersistentFlags().String("ca", "certs", "the authority's `directory`")
-	cmd.AddCommand(certsCACommand(), certsNodeCommand(), certsClientCommand(), certsPasswordCommand())
+	cmd.AddCommand(certsCACommand(), certsNodeCommand(), certsClientCommand(), certsPasswordCommand(), certsRevokeCommand())
 	return authorityCommand(cmd, func(ca *certs.Authority, _ []string) error {
 		holders, err := ca.Holders()
 		if err != nil {
@@ -45,6 +47,8 @@ keys. An admin also changes the cluster and takes profiles.`,
 		for _, h := range holders {
 			if h.Expires.IsZero() {
 				t.row(h.Name, h.Role, "password", "never")
+			} else if h.Revoked {
+				t.row(h.Name, h.Role, "certificate", "revoked")
 			} else {
 				t.row(h.Name, h.Role, "certificate", h.Expires.Format(time.DateOnly))
 			}
@@ -154,6 +158,34 @@ directory, which you then copy to the nodes.`,
 		}
 		fmt.Fprintln(os.Stderr, "Copy each node's directory to it again, unless it reads it from here. No restart is needed.")
 		return nil
+	})
+}
+
+func certsRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Revoke every certificate that a node or client has had",
+		Long: `Revoke every certificate that a node or client has had. They are listed in the file
+"ca.crl" of each holder's directory, which you then copy to the nodes. A certificate
+that is made for NAME afterwards is valid.`,
+		Example: "  drover certs revoke alice",
+		Args:    ArgCount(1),
+	}
+	serials := cmd.Flags().StringSlice("serial", nil, "the serial `numbers`, in hex, of any that were replaced or deleted under release 0.2.0, which kept no record")
+	return authorityCommand(cmd, func(ca *certs.Authority, args []string) error {
+		var others []*big.Int
+		for _, text := range *serials {
+			n, ok := new(big.Int).SetString(strings.ReplaceAll(text, ":", ""), 16)
+			if !ok {
+				return fmt.Errorf("--serial %q is not a number in hex, as `openssl x509 -serial` prints it", text)
+			}
+			others = append(others, n)
+		}
+		count, err := ca.Revoke(args[0], others...)
+		if err == nil {
+			fmt.Printf("Certificates newly revoked: %d. Copy ca.crl to every node, unless it reads its directory from here. No restart is needed.\n", count)
+		}
+		return err
 	})
 }
 

@@ -52,7 +52,7 @@ func NewAuthority(dir string) (*Authority, error) {
 	template := &x509.Certificate{
 		// Libraries find an issuer by its name, so two must not share one.
 		Subject:  pkix.Name{CommonName: "Drover CA " + rand.Text()[:8]},
-		KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true,
+		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, MaxPathLenZero: true,
 	}
 	cert, key, err := sign(template, caLifetime, nil)
 	if err == nil {
@@ -108,14 +108,14 @@ func (a *Authority) Issue(name string, role Role, hosts []string, lifetime time.
 	}
 	defer lock.Close()
 	dir := filepath.Join(a.dir, name)
-	if old, err := tls.LoadX509KeyPair(filepath.Join(dir, certFile), filepath.Join(dir, keyFile)); err == nil && (RoleOf(old.Leaf) == Node) != (role == Node) {
-		return "", fmt.Errorf("%q already has a certificate with the role %s; choose another name, or remove %s first", name, RoleOf(old.Leaf), dir)
+	if old := a.certificateOf(name); old != nil && (RoleOf(old) == Node) != (role == Node) {
+		return "", fmt.Errorf("%q already has a certificate with the role %s; choose another name, or remove %s first", name, RoleOf(old), dir)
 	}
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	shared := []string{caFile}
+	shared := []string{caFile, revokedFile}
 	if role == Node {
 		shared = append(shared, passwordsFile)
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
@@ -140,7 +140,22 @@ func (a *Authority) Issue(name string, role Role, hosts []string, lifetime time.
 			return "", err
 		}
 	}
-	return dir, writeFiles(dir, files)
+	if files[revokedFile] == nil {
+		delete(files, revokedFile)
+	}
+	return dir, a.replace(name, files)
+}
+
+// replace writes a holder's files, and records its certificates before and after.
+func (a *Authority) replace(name string, files map[string][]byte) error {
+	_, err := a.noteIssued(name)
+	if err == nil {
+		err = writeFiles(filepath.Join(a.dir, name), files)
+	}
+	if err == nil {
+		_, err = a.noteIssued(name)
+	}
+	return err
 }
 
 // SetPassword gives name a new password, or with the zero Role takes it away.
@@ -175,18 +190,23 @@ func (a *Authority) SetPassword(name string, role Role) (password string, err er
 	for _, account := range accounts {
 		text = append(text, account.String()...)
 	}
+	return password, a.share(passwordsFile, text, Node)
+}
+
+// share writes a file into the authority's directory, and that of every certificate whose role includes least.
+func (a *Authority) share(name string, text []byte, least Role) error {
 	holders, err := a.Holders()
 	if err != nil {
-		return "", err
+		return err
 	}
-	files := map[string][]byte{passwordsFile: text}
+	files := map[string][]byte{name: text}
 	err = writeFiles(a.dir, files)
 	for _, h := range holders {
-		if h.Role == Node {
+		if !h.Expires.IsZero() && h.Role.Includes(least) {
 			err = errors.Join(err, writeFiles(filepath.Join(a.dir, h.Name), files))
 		}
 	}
-	return password, err
+	return err
 }
 
 // A Holder is someone with a certificate or a password.
@@ -194,6 +214,7 @@ type Holder struct {
 	Name    string
 	Role    Role
 	Expires time.Time // Zero for a password.
+	Revoked bool
 }
 
 // Holders lists the certificates that are still in the authority's directory,
@@ -203,10 +224,13 @@ func (a *Authority) Holders() (holders []Holder, err error) {
 	if err != nil {
 		return nil, err
 	}
+	revoked, err := new(revocations).with(a.dir)
+	if err != nil {
+		return nil, err
+	}
 	for _, entry := range entries {
-		dir := filepath.Join(a.dir, entry.Name())
-		if pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certFile), filepath.Join(dir, keyFile)); err == nil {
-			holders = append(holders, Holder{entry.Name(), RoleOf(pair.Leaf), pair.Leaf.NotAfter})
+		if cert := a.certificateOf(entry.Name()); cert != nil {
+			holders = append(holders, Holder{entry.Name(), RoleOf(cert), cert.NotAfter, revoked.check([]*x509.Certificate{cert}) != nil})
 		}
 	}
 	text, err := a.readOptional(passwordsFile)
@@ -229,7 +253,7 @@ func (a *Authority) readOptional(name string) ([]byte, error) {
 }
 
 func checkName(name string) error {
-	if !validName.MatchString(name) || slices.Contains([]string{caFile, caKeyFile, passwordsFile}, name) {
+	if !validName.MatchString(name) || slices.Contains([]string{caFile, caKeyFile, passwordsFile, revokedFile}, name) {
 		return fmt.Errorf("%q cannot be a name; use letters, digits and . _ @ -", name)
 	}
 	return nil
@@ -263,7 +287,7 @@ func writeFiles(dir string, files map[string][]byte) error {
 	}
 	for name, text := range files {
 		path, mode := filepath.Join(dir, name), fs.FileMode(0o600)
-		if name == caFile || name == certFile {
+		if name == caFile || name == certFile || name == revokedFile {
 			mode = 0o644
 		}
 		if err := os.WriteFile(path+".new", text, mode); err != nil {

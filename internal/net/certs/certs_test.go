@@ -345,9 +345,6 @@ func FuzzAccounts(f *testing.F) {
 
 // No command revokes a certificate, so this does what another tool would: it puts the authority's list beside ca.crt.
 func TestARevokedCertificateIsRefused(t *testing.T) {
-	if knownbug.Expect(t, "certificates-cannot-be-revoked", "is still admitted") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		ca := must(NewAuthority(t.TempDir()))
 		node, stolen := ca.keyring("n", Node), ca.keyring("a", Admin)
