@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/bucket"
+	"github.com/drover-kv/drover/internal/backup/fromredis"
 	"github.com/drover-kv/drover/internal/backup/job"
 )
 
@@ -45,16 +46,20 @@ is not one instant across keys. It is paced like moves: see move-rate in "drover
 
 func restoreCommand() *cobra.Command {
 	var checkOnly, dismiss bool
+	var fromRedis fromredis.Copy
 	cmd := &cobra.Command{
 		Use:   "restore --from URL",
-		Short: "Load a backup into an empty cluster",
+		Short: "Load a backup, or the strings of a running Redis, into an empty cluster",
 		Long: `Load a backup into an empty cluster, of any size.
 
 An incomplete or damaged backup is refused before anything is written. If the restore
 is interrupted, the same command resumes it. Clients are refused until it has finished.
 
+From redis://HOST:PORT, this command itself copies the strings and their times to live.
+Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
+
 ` + backupPlaces,
-		Example: "  drover restore --from s3://my-bucket/drover/2027-01-05\n  drover restore --from file:///mnt/backups/2027-01-05 --check",
+		Example: "  drover restore --from s3://my-bucket/drover/2027-01-05\n  drover restore --from file:///mnt/backups/2027-01-05 --check\n  drover restore --from redis://cache.example.com:6379",
 	}
 	t := TargetFlags(cmd)
 	jobCommand(cmd, t, "from", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
@@ -80,13 +85,23 @@ is interrupted, the same command resumes it. Clients are refused until it has fi
 	})
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read and check the backup; any cluster can do that")
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "give up an unfinished restore, and let clients use the keys that it has loaded")
+	cmd.Flags().BoolVar(&fromRedis.Add, "add", false, "from Redis: allow a cluster that has keys, and copy those that it lacks")
+	cmd.Flags().BoolVar(&fromRedis.SkipUnsupported, "skip-unsupported", false, "from Redis: leave out keys of other types, and those that are too large")
+	cmd.Flag("from").Usage += "; or redis://HOST:PORT"
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "from")
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "check")
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "json")
 	load := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if dismiss {
+		switch url := cmd.Flag("from").Value.String(); {
+		case dismiss:
 			return dismissRestore(cmd.Context(), t)
+		case fromredis.IsURL(url) && checkOnly:
+			return UsageError(cmd, errors.New("--check is only for a backup"))
+		case fromredis.IsURL(url):
+			return copyFromRedis(cmd.Context(), t, url, cmd.Flag("json").Value.String() == "true", fromRedis)
+		case fromRedis.Add || fromRedis.SkipUnsupported:
+			return UsageError(cmd, errors.New("--add and --skip-unsupported are only for --from redis://HOST:PORT"))
 		}
 		return load(cmd, args)
 	}
@@ -138,7 +153,7 @@ func jobCommand(cmd *cobra.Command, t *Target, urlFlag string, run func(context.
 		if err != nil {
 			return err
 		}
-		began, display := time.Now(), &progressDisplay{spinner: startSpinner("starting"), lines: !asJSON && !isTerminal(os.Stderr)}
+		began, display := time.Now(), newProgressDisplay(asJSON)
 		summary, outcome, err := run(cmd.Context(), job.Config{URL: url, Status: status, Dial: t.Dial, Report: display.show})
 		display.spinner.stop()
 		if err != nil {
@@ -163,6 +178,10 @@ type progressDisplay struct {
 
 	stage          job.Stage
 	began, printed time.Time // The start of the stage, and the last line.
+}
+
+func newProgressDisplay(asJSON bool) *progressDisplay {
+	return &progressDisplay{spinner: startSpinner("starting"), lines: !asJSON && !isTerminal(os.Stderr)}
 }
 
 func (d *progressDisplay) show(p job.Progress) {

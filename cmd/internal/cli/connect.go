@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/certs"
@@ -72,6 +73,19 @@ func (t *Target) Admin() (*api.Client, error) {
 // Dial opens a control connection to a node. Addresses must have been called.
 func (t *Target) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return transport.DialControl(ctx, addr, t.TLS)
+}
+
+// Client returns a client of the cluster's keys.
+func (t *Target) Client(ctx context.Context) (*client.Client, error) {
+	addrs, err := t.Addresses()
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.Dial(ctx, addrs, client.WithTLS(t.TLS))
+	if err != nil {
+		return nil, t.advise(unreachable(err))
+	}
+	return c, nil
 }
 
 // adminCommand adds the flags of a Target to cmd, and has it call run with that cluster's API.

@@ -29,13 +29,9 @@ func dataCommand(cmd *cobra.Command, run func(context.Context, *client.Client, [
 func dataCommandOn(t *Target, cmd *cobra.Command, run func(context.Context, *client.Client, []string) error) *cobra.Command {
 	cmd.GroupID = groupData
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		addrs, err := t.Addresses()
+		c, err := t.Client(cmd.Context())
 		if err != nil {
 			return err
-		}
-		c, err := client.Dial(cmd.Context(), addrs, client.WithTLS(t.TLS))
-		if err != nil {
-			return t.advise(unreachable(err))
 		}
 		defer c.Close()
 		switch err := run(cmd.Context(), c, args); {

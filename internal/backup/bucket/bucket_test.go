@@ -93,6 +93,23 @@ func TestS3(t *testing.T) {
 			t.Errorf("status %d gave %v", status, err)
 		}
 	}
+
+	for setting, demand := range map[string]string{"AES256": "AES256", "aws:kms": "aws:kms", "aws:kms:arn:aws:kms:key/1": "aws:kmsarn:aws:kms:key/1", "": "AES256", "yes": ""} {
+		server.Intercept(func(r *http.Request, _ string) int {
+			if r.Header.Get("X-Amz-Server-Side-Encryption")+r.Header.Get("X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id") != demand {
+				return http.StatusForbidden
+			}
+			return 0
+		})
+		t.Setenv(encryptionVariable, setting)
+		b, err := must(Parse("s3://" + s3test.Bucket)).Open()
+		if err == nil {
+			err = b.Put(t.Context(), "a", content("a"))
+		}
+		if refused := setting == "" || setting == "yes"; (err != nil) != refused || (refused && !strings.Contains(err.Error(), encryptionVariable)) {
+			t.Errorf("the setting %q gave %v", setting, err)
+		}
+	}
 }
 
 func TestURLs(t *testing.T) {

@@ -119,7 +119,7 @@ func (w *Worker) store(ctx context.Context, url string, file archive.File, conte
 		io.Reader
 		io.Seeker
 	}{&pacedReader{Reader: source, pacer: pacer{ctx: ctx, wait: w.cfg.Node.PaceOut}}, source}
-	return b.Put(ctx, file.Name, bucket.Content{ReadSeeker: paced, Size: file.Size, SHA256: file.SHA256})
+	return b.Put(ctx, file.Name, bucket.Content{ReadSeeker: paced, Unpaced: source, Size: file.Size, SHA256: file.SHA256})
 }
 
 // An exporter fills one part from the node's own replicas.

@@ -64,6 +64,9 @@ func (s *Server) vet(r *http.Request) (status int, code string) {
 		if sum := sha256.Sum256(body); hex.EncodeToString(sum[:]) != r.Header.Get("X-Amz-Content-Sha256") {
 			return http.StatusBadRequest, "XAmzContentSHA256Mismatch"
 		}
+		if r.Header.Get("Content-MD5") == "" { // As with Object Lock. The library checks its value.
+			return http.StatusBadRequest, "InvalidRequest"
+		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	if hook := s.hook.Load(); hook != nil && *hook != nil {

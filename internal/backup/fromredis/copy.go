@@ -1,0 +1,162 @@
+// Package fromredis copies the strings of a running Redis, with their times to live, into a cluster. It is an ordinary client of both.
+package fromredis
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/backup/job"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// pagesInFlight are written while the next is read.
+const pagesInFlight = 4
+
+// A Copy is one run. It overwrites no key.
+type Copy struct {
+	From *Source
+	To   *client.Client
+	// Add allows a cluster that has keys, and a source that is one shard of several. It is off so that a wrong --addr mixes no data.
+	Add bool
+	// SkipUnsupported leaves out what Drover cannot hold. It is off so that nothing is left behind unseen.
+	// See journal/decisions/buckets-and-imports.md for both.
+	SkipUnsupported bool
+	Report          func(job.Progress)
+}
+
+// A Result is what a Copy did.
+type Result struct {
+	Keys    int64 `json:"keys"`
+	Bytes   int64 `json:"bytes"`
+	Present int64 `json:"already_present"` // Keys that the cluster had, or that the source listed twice.
+
+	LeftOut        Misfits  `json:"left_out,omitempty"`
+	OtherDatabases []string `json:"other_databases,omitempty"`
+}
+
+// Misfits are the keys that Drover cannot hold, by the reason.
+type Misfits map[string]misfit
+
+type misfit struct {
+	Count   int64  `json:"count"`
+	Example string `json:"example"`
+}
+
+// sift notes the entries that do not fit, and returns the others, with their bytes. It drops those that are gone.
+func (m Misfits) sift(page []entry) (fit []entry, bytes int64) {
+	for _, e := range page {
+		if why := e.objection(); why != "" {
+			m[why] = misfit{m[why].Count + 1, e.key}
+		} else if e.kind != "none" {
+			fit, bytes = append(fit, e), bytes+int64(len(e.key))+e.size
+		}
+	}
+	return fit, bytes
+}
+
+func (m Misfits) String() string {
+	var parts []string
+	for _, why := range slices.Sorted(maps.Keys(m)) {
+		parts = append(parts, fmt.Sprintf("%d %s, such as %.60q", m[why].Count, why, m[why].Example))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// Run looks at every key before it writes any.
+func (c Copy) Run(ctx context.Context) (Result, error) {
+	shard, others, err := c.From.extent(ctx)
+	if err != nil {
+		return Result{}, fmt.Errorf("%s: %w", c.From.Name, err)
+	}
+	if err := c.mayBegin(ctx, shard); err != nil {
+		return Result{}, err
+	}
+	total, misfits := int64(0), Misfits{}
+	err = c.From.walk(ctx, false, func(page []entry) error {
+		_, bytes := misfits.sift(page)
+		total += bytes
+		c.Report(job.Progress{Stage: "looking at the keys", Done: total})
+		return nil
+	})
+	if err != nil {
+		return Result{}, fmt.Errorf("%s: %w; nothing was written", c.From.Name, err)
+	} else if len(misfits) > 0 && !c.SkipUnsupported {
+		return Result{}, fmt.Errorf("%s has keys that Drover cannot hold (%v), so nothing was written; --skip-unsupported copies the rest", c.From.Name, misfits)
+	}
+	result, err := c.load(ctx, total)
+	if err != nil {
+		return Result{}, fmt.Errorf("%w; the copy is unfinished, and the same command with --add finishes it", err)
+	}
+	result.OtherDatabases = others
+	return result, nil
+}
+
+func (c Copy) mayBegin(ctx context.Context, shard bool) error {
+	if c.Add {
+		return nil
+	} else if shard {
+		return fmt.Errorf("%s has only its own slots of a Redis Cluster; run this with --add for each primary", c.From.Name)
+	}
+	for _, err := range c.To.Scan(ctx, nil, nil, 1) {
+		return cmp.Or(err, errors.New("the cluster is not empty; --add copies the keys that it lacks"))
+	}
+	return nil
+}
+
+func (c Copy) load(ctx context.Context, total int64) (Result, error) {
+	var mu sync.Mutex
+	result, progress := Result{LeftOut: Misfits{}}, job.Progress{Stage: "copying", Total: total}
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(pagesInFlight)
+	err := c.From.walk(ctx, true, func(page []entry) error {
+		fit, bytes := result.LeftOut.sift(page)
+		writers.Go(func() error {
+			done, err := c.write(fit)
+			mu.Lock()
+			defer mu.Unlock()
+			result.Keys, result.Bytes, result.Present = result.Keys+done.Keys, result.Bytes+done.Bytes, result.Present+done.Present
+			progress.Done += bytes
+			c.Report(progress)
+			return err
+		})
+		return ctx.Err()
+	})
+	err = cmp.Or(writers.Wait(), err)
+	return result, err
+}
+
+// write counts a time to live from when it arrives, so a key ends a little later than at the source, and never sooner.
+func (c Copy) write(page []entry) (done Result, failure error) {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	calls.Add(len(page))
+	for _, e := range page {
+		op := client.PutIfAbsent([]byte(e.key), e.value)
+		if e.ttl != forever {
+			op = op.WithTTL(time.Duration(min(e.ttl, wire.MaxTTL.Milliseconds())) * time.Millisecond)
+		}
+		c.To.Start(op, 0, func(r client.Result, err error) {
+			defer calls.Done()
+			mu.Lock()
+			defer mu.Unlock()
+			failure = cmp.Or(failure, err)
+			if r.OK {
+				done.Keys, done.Bytes = done.Keys+1, done.Bytes+int64(len(e.key))+e.size
+			} else {
+				done.Present++
+			}
+		})
+	}
+	calls.Wait()
+	return done, failure
+}

@@ -1,0 +1,174 @@
+package fromredis
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	pageKeys  = 1000
+	pageBytes = 16 << 20
+	forever   = -1 // As PTTL says it.
+)
+
+// A Source is a running server: Redis, Valkey, or Drover of any age.
+type Source struct {
+	Name string // Its URL, without the password.
+	db   *redis.Client
+}
+
+type entry struct {
+	key, kind string
+	size      int64
+	value     []byte
+	ttl       int64 // In milliseconds.
+}
+
+// IsURL reports whether text is meant for Open.
+func IsURL(text string) bool {
+	return strings.HasPrefix(text, "redis://") || strings.HasPrefix(text, "rediss://")
+}
+
+// Open does not connect yet.
+func Open(text string) (*Source, error) {
+	u, err := url.Parse(text)
+	if err != nil { // Its text would show the password.
+		return nil, errors.New("the URL is not redis://[USER:PASSWORD@]HOST:PORT[/DB]; a password with punctuation can go in REDISCLI_AUTH")
+	}
+	options, err := redis.ParseURL(text)
+	if err != nil {
+		return nil, err
+	}
+	logging.Disable() // Every failure is also returned.
+	options.Password = cmp.Or(options.Password, os.Getenv("REDISCLI_AUTH"))
+	options.Protocol, options.ReadTimeout, options.ContextTimeoutEnabled = 2, cmp.Or(options.ReadTimeout, 30*time.Second), true
+	return &Source{Name: u.Redacted(), db: redis.NewClient(options)}, nil
+}
+
+// Close closes its connections.
+func (s *Source) Close() error { return s.db.Close() }
+
+// extent says whether the server is one shard of several, and which of its other databases have keys.
+func (s *Source) extent(ctx context.Context) (shard bool, others []string, err error) {
+	info, err := s.db.Info(ctx).Result()
+	for line := range strings.Lines(info) {
+		if name, _, isDB := strings.Cut(line, ":keys="); isDB && name != fmt.Sprint("db", s.db.Options().DB) {
+			others = append(others, name)
+		}
+	}
+	return strings.Contains(info, "cluster_enabled:1"), others, err
+}
+
+// walk visits every key at least once. An entry has its value and time to live only if those are asked for, and it fits.
+func (s *Source) walk(ctx context.Context, values bool, visit func([]entry) error) error {
+	for cursor := uint64(0); ; {
+		keys, next, err := s.db.Scan(ctx, cursor, "", pageKeys).Result()
+		if redis.HasErrorPrefix(err, "unknown command") {
+			return s.walkInOrder(ctx, visit)
+		} else if err != nil {
+			return err
+		}
+		page, err := s.describe(ctx, keys)
+		for err == nil && len(page) > 0 {
+			n := len(page)
+			if values {
+				n, err = s.fill(ctx, page)
+			}
+			if err == nil {
+				page, err = page[n:], visit(page[:n])
+			}
+		}
+		if err != nil || next == 0 {
+			return err
+		}
+		cursor = next
+	}
+}
+
+func (s *Source) describe(ctx context.Context, keys []string) ([]entry, error) {
+	pipe := s.db.Pipeline()
+	kinds, sizes := make([]*redis.StatusCmd, len(keys)), make([]*redis.IntCmd, len(keys))
+	for i, key := range keys {
+		kinds[i], sizes[i] = pipe.Type(ctx, key), pipe.StrLen(ctx, key)
+	}
+	_, _ = pipe.Exec(ctx) // Each command has its own error.
+	page := make([]entry, len(keys))
+	for i, key := range keys {
+		if err := cmp.Or(kinds[i].Err(), sizes[i].Err()); err != nil && !redis.HasErrorPrefix(err, "WRONGTYPE") {
+			return nil, err
+		}
+		page[i] = entry{key: key, kind: kinds[i].Val(), size: sizes[i].Val()}
+	}
+	return page, nil
+}
+
+// fill reads the values of as many of the first entries as fit pageBytes, and returns how many that is.
+func (s *Source) fill(ctx context.Context, page []entry) (n int, err error) {
+	pipe := s.db.Pipeline()
+	values, ttls := map[int]*redis.StringCmd{}, map[int]*redis.Cmd{}
+	for bytes := int64(0); n < len(page) && bytes < pageBytes; n++ {
+		if e := page[n]; e.objection() == "" {
+			values[n], ttls[n] = pipe.Get(ctx, e.key), pipe.Do(ctx, "pttl", e.key)
+			bytes += e.size
+		}
+	}
+	_, _ = pipe.Exec(ctx) // Each command has its own error.
+	for i, get := range values {
+		value, getErr := get.Bytes()
+		ttl, ttlErr := ttls[i].Int64()
+		if err := cmp.Or(ttlErr, getErr); err != nil && !errors.Is(err, redis.Nil) {
+			return 0, fmt.Errorf("read %.100q: %w", page[i].key, err)
+		}
+		page[i].value, page[i].size, page[i].ttl, page[i].kind = value, int64(len(value)), ttl, "string"
+		if getErr != nil || (ttl <= 0 && ttl != forever) {
+			page[i].kind = "none"
+		}
+	}
+	return n, nil
+}
+
+// walkInOrder reads a Drover from before release 0.1.0, which has neither SCAN nor keys that expire.
+func (s *Source) walkInOrder(ctx context.Context, visit func([]entry) error) error {
+	const fewKeys = pageBytes / wire.MaxValueBytes
+	for start, limit := "", pageKeys; ; {
+		pairs, err := s.db.Do(ctx, "range", start, "", "limit", limit).StringSlice()
+		if err != nil && limit > fewKeys { // It refuses a reply of over 32 MiB.
+			limit = fewKeys
+			continue
+		} else if err != nil || len(pairs) < 2 {
+			return err
+		}
+		page := make([]entry, len(pairs)/2)
+		for i := range page {
+			page[i] = entry{key: pairs[2*i], kind: "string", size: int64(len(pairs[2*i+1])), value: []byte(pairs[2*i+1]), ttl: forever}
+		}
+		start, limit = page[len(page)-1].key+"\x00", min(limit+limit/4, pageKeys)
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+}
+
+// objection says why Drover cannot hold the entry, or is empty.
+func (e entry) objection() string {
+	switch {
+	case e.kind != "string" && e.kind != "none":
+		return "of the type " + e.kind
+	case e.key == "" || len(e.key) > wire.MaxKeyBytes:
+		return "with a key that is empty or over 4 KiB"
+	case e.size > wire.MaxValueBytes:
+		return "with a value of over 1 MiB"
+	}
+	return ""
+}

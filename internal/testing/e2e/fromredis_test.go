@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"maps"
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+)
+
+// firstBuild's directories open in no release.
+const firstBuild = "054a3ef"
+
+// fillThrough writes several pages of small keys, and more large values than one reply may hold.
+func fillThrough(t *testing.T, db *redis.Client) dataset {
+	data := dataset{"\x00\xff binary\r\n": "\x00", "empty": ""}
+	for i := range 2500 {
+		data[key(i)] = strings.Repeat("v", i%50)
+	}
+	for i := range 40 {
+		data["large"+key(i)] = strings.Repeat(string(rune('A'+i)), 1<<20)
+	}
+	pipe := db.Pipeline()
+	for k, v := range data {
+		pipe.Set(testContext(t), k, v, 0)
+		if len(v) > 50 {
+			_, err := pipe.Exec(testContext(t))
+			check(t, err)
+		}
+	}
+	_, err := pipe.Exec(testContext(t))
+	check(t, err)
+	return data
+}
+
+func realRedis(t *testing.T, password string) *redis.Client {
+	if _, err := exec.LookPath("redis-server"); err != nil {
+		t.Skip("redis-server is not installed")
+	}
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	_, port, _ := net.SplitHostPort(free.Addr().String())
+	free.Close()
+	server := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir(), "--requirepass", password)
+	check(t, server.Start())
+	db := redis.NewClient(&redis.Options{Addr: free.Addr().String(), Password: password, ReadTimeout: hangTimeout})
+	t.Cleanup(func() {
+		db.Close()
+		_ = server.Wait() // It reports the kill.
+	})
+	eventually(t, func() error { return db.Ping(t.Context()).Err() })
+	return db
+}
+
+func TestARestoreCopiesARunningRedis(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{})
+	db, ctx := realRedis(t, "s3cret"), testContext(t)
+	url, data := "redis://:s3cret@"+db.Options().Addr, fillThrough(t, db)
+	check(t, db.Expire(ctx, key(1), time.Hour).Err())
+	check(t, db.HSet(ctx, "cart", "a", "b").Err())
+	check(t, db.Set(ctx, "huge", strings.Repeat("x", 1<<20+1), 0).Err())
+
+	c.refuses("WRONGPASS", "restore", "--from", "redis://:wrong@"+db.Options().Addr)
+	c.refuses(`1 of the type hash, such as "cart"; 1 with a value of over 1 MiB, such as "huge"`, "restore", "--from", url)
+	if out := c.run("restore", "--from", url, "--skip-unsupported"); strings.Contains(out, "s3cret") || !strings.Contains(out, "Copied 2,542 keys") {
+		t.Errorf("it printed %s", out)
+	}
+	if !maps.Equal(c.contents(), data) {
+		t.Error("the copy differs")
+	}
+	ttl, _, err := c.dial(c.Nodes()...).TTL(ctx, []byte(key(1)))
+	if left := db.PTTL(ctx, key(1)).Val(); ttl < left || ttl > time.Hour+time.Minute {
+		t.Errorf("the key has %v to live, and %v in Redis: %v", ttl, left, err)
+	}
+
+	c.run("del", key(2))
+	c.run("put", key(3), "newer")
+	data[key(3)] = "newer"
+	c.refuses("not empty", "restore", "--from", url, "--skip-unsupported")
+	c.run("restore", "--from", url, "--skip-unsupported", "--add")
+	if !maps.Equal(c.contents(), data) {
+		t.Error("--add did not copy just what was lacking")
+	}
+}
+
+func TestARestoreCopiesAClusterOfTheFirstBuild(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{})
+	old := c.another(localcluster.Options{Nodes: 1, Binary: localtest.BinaryAt(t, firstBuild)})
+	db := redis.NewClient(&redis.Options{Addr: old.Node(0).RESP, Protocol: 2, ReadTimeout: hangTimeout})
+	defer db.Close()
+	old.run("split", key(1000), "large")
+	data := fillThrough(t, db)
+	c.run("restore", "--from", "redis://"+old.Node(0).RESP)
+	if got := c.contents(); !maps.Equal(got, data) {
+		t.Errorf("the copy differs, and has %d keys of %d", len(got), len(data))
+	}
+}
