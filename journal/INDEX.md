@@ -6,6 +6,7 @@ Written by `go run ./tools/journal`.
 - [Admission control: credits](decisions/admission.md)
 - [Backup and restore](decisions/backup.md)
 - [Telling a follower that is behind from one that is stuck](decisions/behind-or-stuck.md)
+- [Guarded buckets, and a way in from Redis](decisions/buckets-and-imports.md)
 - [Faults on real processes](decisions/chaos.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
@@ -46,6 +47,7 @@ Written by `go run ./tools/journal`.
 - [Figures that can be trusted](decisions/measuring.md)
 - [Sending in rounds when CPU is short](decisions/metronome.md)
 - [Moving data: tables, batches, or files](decisions/moving-data.md)
+- [Names, containers and typed input](decisions/names-and-containers.md)
 - [Bounds for the whole node](decisions/node-bounds.md)
 - [Old disks](decisions/old-disks.md)
 - [A node has one budget for trouble, and its calls share lasting connections](decisions/one-budget-for-trouble.md)
@@ -125,7 +127,6 @@ Written by `go run ./tools/journal`.
 
 ## Open bugs
 - [A bad block still costs its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
-- [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
@@ -172,6 +173,7 @@ Written by `go run ./tools/journal`.
 - [A busy Redis client starved the others](bugs/busy-pipelines-starve-others.md)
 - [One busy range made thousands of quiet ones need snapshots](bugs/busy-range-costs-quiet-ones-their-log.md)
 - [A leader was deposed again and again while the voter that it needed caught up](bugs/catching-up-deposes-the-leader.md)
+- [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
 - [`drover certs` replaced a node's certificate with a client's, and the reverse](bugs/certs-replace-a-namesake.md)
 - [A Go client ignored a renewed certificate with a lower role](bugs/client-ignores-a-lower-role.md)
 - [The Go client kept a connection that was acknowledged but never answered](bugs/client-keeps-a-stuck-connection.md)
