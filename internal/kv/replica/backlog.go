@@ -44,6 +44,7 @@ func (s *raftStorage) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 		}
 		b.entries = entries
 		r.raft.ResendFrom(fetch.First, r.Term)
+		r.handleReady()
 		r.Wake()
 		b.entries = nil
 	})

@@ -94,9 +94,7 @@ func (r *Replica) driveFollowers() {
 // Raft resend what it lacks.
 func (r *Replica) sendRaftHeartbeat(f *view.Follower) {
 	f.Since = r.env.Now()
-	heartbeat := r.NewMessage(raftpb.MsgHeartbeat, f.ID)
-	heartbeat.Commit = new(uint64(min(f.Match, r.Commit))) // Past match, its log may not be ours.
-	r.send(heartbeat)
+	r.send(r.raft.Heartbeat(f.ID, r.Term, min(f.Match, r.Commit))) // Past match, its log may not be ours.
 
 	// Raft falls silent when the entries that it would try are gone. Ask whether f
 	// can go on from the oldest that remain; if not, it needs a snapshot.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica/expiry"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
@@ -21,6 +22,7 @@ func newRaftGroup(r *Replica) raftgroup.Group {
 	return raftgroup.New(raftgroup.Config{
 		ID:             r.Self,
 		Storage:        (*raftStorage)(r),
+		Log:            (*raftStorage)(r),
 		Applied:        r.State.Applied,
 		Scratch:        &r.env.raft,
 		MaxAppendBytes: view.MaxEntryBytes,
@@ -69,6 +71,30 @@ func (s *raftStorage) Term(i uint64) (uint64, error) {
 
 func (s *raftStorage) FirstIndex() (uint64, error) { return uint64(s.Log.Truncated()) + 1, nil }
 func (s *raftStorage) LastIndex() (uint64, error)  { return uint64(s.Log.Last()), nil }
+
+func (s *raftStorage) Bytes(after, through ranges.Index) int64 {
+	return s.Log.BytesAfter(after) - s.Log.BytesAfter(through)
+}
+
+// Record appends entries, and notes what has committed.
+func (s *raftStorage) Record(commit ranges.Index, entries []*raftpb.Entry) {
+	// A commit index alone is not worth a record: the leader will repeat it.
+	// It does go into every record with entries, so that a replica that has one
+	// change of membership always knows that the one before it committed.
+	s.record(commit, entries, len(entries) > 0)
+}
+
+func (s *raftStorage) record(commit ranges.Index, entries []*raftpb.Entry, mustSync bool) {
+	if s.Commit == s.Log.Last() || commit > s.Commit {
+		s.uncommittedSince = s.env.Now()
+	}
+	s.Commit = commit
+	if mustSync {
+		state := s.HardState()
+		state.Receipt = expiry.ReceiptAfter(entries, state.Receipt, s.Own.Term, s.env.moment)
+		s.disk.needed = s.Log.Append(state, entries)
+	}
+}
 
 // Snapshot never has one: snapshots bypass Raft. See package move.
 func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {

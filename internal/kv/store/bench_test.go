@@ -27,14 +27,22 @@ func BenchmarkWrite(b *testing.B) {
 		name             string
 		op               wire.Op
 		ranges, perRound int
+		third            func(*member) // What ails one of the three, whose ranges then get no writes.
 	}{
-		{"cold", wire.Put, 8750, 12}, // One write to an entry, and nothing in the CPU's caches.
-		{"conditional", wire.PutIfAbsent, 8750, 12},
-		{"hot", wire.Put, 1, 10}, // Ten writes to an entry.
-		{"alone", wire.Put, 1, 1},
+		{"cold", wire.Put, 8750, 12, nil}, // One write to an entry, and nothing in the CPU's caches.
+		{"conditional", wire.PutIfAbsent, 8750, 12, nil},
+		{"hot", wire.Put, 1, 10, nil}, // Ten writes to an entry.
+		{"alone", wire.Put, 1, 1, nil},
+		{"cold-lagging", wire.Put, 8750, 12, lagging},
+		{"hot-lagging", wire.Put, 3, 10, lagging},
+		{"cold-lossy", wire.Put, 8750, 12, lossy},
+		{"hot-lossy", wire.Put, 3, 10, lossy},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			t := newTrio(b, c.ranges)
+			if c.third != nil {
+				c.third(t.members[2])
+			}
 			t.write(c.op, 150_000, c.perRound)
 			b.ReportAllocs()
 			b.ResetTimer()
@@ -45,6 +53,10 @@ func BenchmarkWrite(b *testing.B) {
 		})
 	}
 }
+
+// lagging has a member take Raft's messages 300 ms late, and lossy has it drop one append in ten, as an overloaded node does.
+func lagging(m *member) { m.lag = 300 * time.Millisecond }
+func lossy(m *member)   { m.loss = 0.1 }
 
 // BenchmarkGet measures what a read under a lease costs, apart from the engine's own work.
 func BenchmarkGet(b *testing.B) {
@@ -95,6 +107,26 @@ type member struct {
 	store *Store
 	inbox [4][]byte // By sender.
 	jobs  []func()
+
+	lag  time.Duration
+	loss float64
+	late []lateMessage
+}
+
+type lateMessage struct {
+	due  clock.Time
+	from ranges.NodeID
+	wire.Message
+}
+
+func (m *member) receive(from ranges.NodeID, msg *wire.Message) {
+	switch {
+	case m.loss > 0 && len(msg.Raft.GetEntries()) > 0 && m.trio.rand.Float64() < m.loss:
+	case m.lag > 0 && msg.Kind == wire.KindRaft:
+		m.late = append(m.late, lateMessage{m.trio.now.Add(m.lag), from, *msg})
+	default:
+		m.store.Receive(from, msg)
+	}
 }
 
 // A benchWrite is a request that is used again once it is answered.
@@ -136,8 +168,10 @@ func (t *trio) must(err error) {
 func (t *trio) write(op wire.Op, n, perRound int) {
 	for ; n > 0 || t.pending > 0; t.round() {
 		for range min(n, perRound) {
-			t.submit(op, t.rand.IntN(len(t.leaders)))
-			n--
+			if i := t.rand.IntN(len(t.leaders)); t.leaders[i].lag == 0 && t.leaders[i].loss == 0 {
+				t.submit(op, i)
+				n--
+			}
 		}
 	}
 }
@@ -176,9 +210,12 @@ func (t *trio) round() {
 		for from, inbox := range m.inbox {
 			for r := codec.NewReader(inbox); r.More(); t.messages++ {
 				msg := wire.ReadMessage(r)
-				m.store.Receive(ranges.NodeID(from), &msg)
+				m.receive(ranges.NodeID(from), &msg)
 			}
 			m.inbox[from] = inbox[:0]
+		}
+		for ; len(m.late) > 0 && m.late[0].due <= t.now; m.late = m.late[1:] {
+			m.store.Receive(m.late[0].from, &m.late[0].Message)
 		}
 		m.store.Turn()
 	}

@@ -24,6 +24,7 @@ func (s *Store) flushOutbox() {
 		}
 		s.messagesSent += uint64(len(sh.outbox))
 		sh.outbox = emptied(sh.outbox)
+		sh.node.Sent()
 	}
 }
 

@@ -25,7 +25,7 @@ type network struct {
 	noDetours bool // No node passes on another's calls.
 
 	lastTalk time.Duration // When anything but a heartbeat was last sent,
-	lastSaid wire.Message  // and what it was.
+	lastSaid []byte        // and what it was.
 }
 
 // A link is one direction between two nodes.
@@ -62,7 +62,7 @@ func (n *network) reconnect(from, to ranges.NodeID) {
 func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 	c := p.c
 	if m.Kind != wire.KindHeartbeat {
-		c.net.lastTalk, c.net.lastSaid = c.now, *m
+		c.net.lastTalk, c.net.lastSaid = c.now, m.Append(c.net.lastSaid[:0])
 		p.checkSent(m)
 	}
 	c.net.send(p.id, to, m)

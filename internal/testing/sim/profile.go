@@ -23,6 +23,8 @@ type profile struct {
 	shards, advancesPerTurn int
 	maxPinnedBytes          int64
 
+	unsettle float64 // The chance that a replica leaves Raft's steady path when it advances.
+
 	sessionBudget int64 // Of most nodes. Zero for no limit.
 
 	mixedConnections bool // Clients have each kind of connection in turn. Otherwise all have steady ones.
@@ -139,6 +141,7 @@ func drawProfile(d dice) profile {
 		p.driftPPM = min(p.driftPPM, crystalPPM)
 	}
 	p.mixedConnections = true
+	p.unsettle = sometimes(d, 0.5, 0.01, 0.1, 0.5)
 	return p
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -188,7 +189,7 @@ func (c *cluster) remembering() string {
 // talking complains unless the nodes have lately exchanged nothing but heartbeats.
 func (c *cluster) talking() string {
 	if c.now-c.net.lastTalk < silence {
-		return "the idle cluster still sends " + describeMessage(&c.net.lastSaid)
+		return "the idle cluster still sends " + describeMessage(new(wire.ReadMessage(codec.NewReader(c.net.lastSaid))))
 	}
 	return ""
 }

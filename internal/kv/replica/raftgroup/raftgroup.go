@@ -6,10 +6,14 @@
 // behaviour that the library does not document. This package's tests pin each such behaviour,
 // so that an upgrade which changes one fails here. journal/decisions/raft-library.md has the reasons.
 //
+// While one leader only appends, a Group does without the library, whose node costs a write more
+// than all else in the event loop: see steady.go. For anything else, rebuild.go makes the node anew.
+//
 // A Group promises what Raft does, provided that its caller
 //   - appends the entries and the hard state of each Ready to the log, and then calls MarkStored;
 //   - holds back the acknowledgements from MarkStored, and all requests for votes, until the log
 //     is synced;
+//   - keeps no message past Scratch.Reuse but those that it allows;
 //   - calls MarkApplied once it has applied committed entries;
 //   - sends heartbeats to followers that lack entries, since Raft repeats nothing unasked;
 //   - decides for itself when a follower may vote, and calls ForgetLeader then;
@@ -17,6 +21,7 @@
 package raftgroup
 
 import (
+	"errors"
 	"io"
 	"log"
 
@@ -29,29 +34,39 @@ import (
 
 // A Group is one replica's member of a Raft group. It is not safe for concurrent use.
 type Group struct {
-	raw     *raft.RawNode
 	id      ranges.ReplicaID
+	raw     *raft.RawNode // Nil while the group is steady.
 	scratch *Scratch
+	storage raft.Storage
+	log     Log
+
+	handed, applied ranges.Index // The last entries that Ready has returned to be applied, and that MarkApplied was given.
+	lastChange      ranges.Index // No change of membership is later in the log.
+	maxAppendBytes  uint64
+
+	unsent []*raftpb.Message // For the next Ready. They were made while the group was steady.
+	steady steady
 }
 
-// Scratch is memory that Groups share if they never run at the same time. The zero value is
-// ready for use.
-type Scratch struct {
-	inReady bool
+// What a follower may have been sent, and not have acknowledged.
+const (
+	maxUnackedAppends = 1024
+	maxUnackedBytes   = 4 << 20
+)
 
-	// A message that a Group gives to its own Raft, which keeps no part of it. Making one
-	// afresh would take five allocations.
-	message raftpb.Message
-	kind    raftpb.MessageType
-	from    uint64
-	entry   raftpb.Entry
-	entries [1]*raftpb.Entry
+// A Log is what a steady group needs beyond Storage.
+type Log interface {
+	// Record does at once what a Ready with these entries and this commit index asks for. It must not keep the slice.
+	Record(commit ranges.Index, entries []*raftpb.Entry)
+	// Bytes returns the size of the entries after one index and through another.
+	Bytes(after, through ranges.Index) int64
 }
 
 // Config is what New needs.
 type Config struct {
 	ID      ranges.ReplicaID
-	Storage raft.Storage
+	Storage raft.Storage // Its InitialState must always be up to date.
+	Log     Log
 	Applied ranges.Index // The last entry that the caller has applied.
 	Scratch *Scratch
 
@@ -62,19 +77,26 @@ type Config struct {
 
 // New returns a follower that knows of no leader.
 func New(cfg Config) Group {
+	g := Group{id: cfg.ID, scratch: cfg.Scratch, storage: cfg.Storage, log: cfg.Log, maxAppendBytes: cfg.MaxAppendBytes}
+	g.handed, g.applied, g.lastChange = cfg.Applied, cfg.Applied, g.lastStored()
+	g.start(cfg.Storage, cfg.Applied)
+	return g
+}
+
+func (g *Group) start(storage raft.Storage, applied ranges.Index) {
 	raw, err := raft.NewRawNode(&raft.Config{
-		ID:      uint64(cfg.ID),
-		Storage: cfg.Storage,
-		Applied: uint64(cfg.Applied),
+		ID:      uint64(g.id),
+		Storage: storage,
+		Applied: uint64(applied),
 		Logger:  quiet,
 
 		// Required, but never used: nothing calls Tick.
 		ElectionTick: 2, HeartbeatTick: 1,
 
-		MaxSizePerMsg:            cfg.MaxAppendBytes,
-		MaxCommittedSizePerReady: 2 * cfg.MaxAppendBytes,
-		MaxInflightMsgs:          1024,
-		MaxInflightBytes:         4 << 20,
+		MaxSizePerMsg:            g.maxAppendBytes,
+		MaxCommittedSizePerReady: 2 * g.maxAppendBytes,
+		MaxInflightMsgs:          maxUnackedAppends,
+		MaxInflightBytes:         maxUnackedBytes,
 
 		AsyncStorageWrites:        true,
 		CheckQuorum:               true,
@@ -82,14 +104,50 @@ func New(cfg Config) Group {
 		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
 	})
+	check(err)
+	g.raw = raw
+}
+
+// check treats an error of Storage as the library does.
+func check(err error) {
 	if err != nil {
 		panic(err)
 	}
-	return Group{raw: raw, id: cfg.ID, scratch: cfg.Scratch}
+}
+
+// isCompacted is check, but for the one error that Storage may give a leader.
+func isCompacted(err error) bool {
+	if errors.Is(err, raft.ErrCompacted) {
+		return true
+	}
+	check(err)
+	return false
+}
+
+func (g *Group) lastStored() ranges.Index {
+	last, err := g.storage.LastIndex()
+	check(err)
+	return ranges.Index(last)
+}
+
+func (g *Group) stored() (*raftpb.HardState, *raftpb.ConfState) {
+	hard, conf, err := g.storage.InitialState()
+	check(err)
+	return hard, conf
+}
+
+// library returns the library's node, which it rebuilds if the group is steady.
+func (g *Group) library() *raft.RawNode {
+	g.Resume()
+	return g.raw
 }
 
 // Step gives Raft a message. It drops Raft's errors, which only say that the message was ignored.
-func (g *Group) Step(m *raftpb.Message) { _ = g.raw.Step(m) }
+func (g *Group) Step(m *raftpb.Message) {
+	if !g.IsSteady() || !g.steadyStep(m) {
+		_ = g.library().Step(m)
+	}
+}
 
 func (g *Group) stepLocal(kind raftpb.MessageType, from uint64, entries []*raftpb.Entry) error {
 	s := g.scratch
@@ -101,13 +159,36 @@ func (g *Group) stepLocal(kind raftpb.MessageType, from uint64, entries []*raftp
 }
 
 // HasReady reports whether Ready has anything to return.
-func (g *Group) HasReady() bool { return g.raw.HasReady() }
+func (g *Group) HasReady() bool {
+	if g.IsSteady() {
+		return g.steady.pending || g.mayHandOut()
+	}
+	return len(g.unsent) > 0 || g.raw.HasReady()
+}
 
 // Ready returns what Raft wants stored, applied and sent.
-func (g *Group) Ready() raft.Ready {
+func (g *Group) Ready() (rd raft.Ready) {
+	if g.IsSteady() {
+		rd.Messages = g.steadyMessages()
+	}
 	g.scratch.inReady = true
-	rd := g.raw.Ready()
+	if !g.IsSteady() {
+		rd = g.raw.Ready()
+	} else if g.mayHandOut() {
+		var err error
+		rd.CommittedEntries, err = g.storage.Entries(uint64(g.handed+1), uint64(g.steady.commit+1), 2*g.maxAppendBytes)
+		check(err)
+	}
 	g.scratch.inReady = false
+	g.handed += ranges.Index(len(rd.CommittedEntries))
+	for _, e := range rd.Entries {
+		if changesMembership(e) {
+			g.lastChange = ranges.Index(e.GetIndex())
+		}
+	}
+	if g.unsent != nil {
+		rd.Messages, g.unsent = append(g.unsent, rd.Messages...), nil
+	}
 	return rd
 }
 
@@ -117,7 +198,9 @@ func (g *Group) Ready() raft.Ready {
 func (g *Group) InReady() bool { return g.scratch.inReady }
 
 // IsLeader reports whether Raft leads now, which the last Ready may not have said yet.
-func (g *Group) IsLeader() bool { return g.raw.BasicStatus().RaftState == raft.StateLeader }
+func (g *Group) IsLeader() bool {
+	return g.steady.leader == g.id || (!g.IsSteady() && g.raw.BasicStatus().RaftState == raft.StateLeader)
+}
 
 // MarkStored tells Raft that Storage has the entries of rd, although they are not synced yet.
 // It passes to hold each acknowledgement and vote that must wait for the sync. One that is
@@ -126,7 +209,13 @@ func (g *Group) IsLeader() bool { return g.raw.BasicStatus().RaftState == raft.S
 // Raft counts only acknowledgements, so an entry still commits only when a majority has it on
 // disk. But a leader whose own disk is slow can apply the entry as soon as the others have it.
 func (g *Group) MarkStored(rd *raft.Ready, hold func(*raftpb.Message)) {
+	rest := rd.Messages[:0]
 	for _, m := range rd.Messages {
+		if m.GetType() == raftpb.MsgAppResp {
+			hold(m)
+			continue
+		}
+		rest = append(rest, m)
 		if m.GetType() != raftpb.MsgStorageAppend {
 			continue
 		}
@@ -138,38 +227,49 @@ func (g *Group) MarkStored(rd *raft.Ready, hold func(*raftpb.Message)) {
 			}
 		}
 	}
+	rd.Messages = rest
 }
 
 // MarkApplied tells Raft that these committed entries have been applied.
 func (g *Group) MarkApplied(entries []*raftpb.Entry) {
-	_ = g.stepLocal(raftpb.MsgStorageApplyResp, raft.LocalApplyThread, entries)
+	g.applied += ranges.Index(len(entries))
+	if !g.IsSteady() {
+		_ = g.stepLocal(raftpb.MsgStorageApplyResp, raft.LocalApplyThread, entries)
+	}
 }
 
 // Propose appends an entry to a leader's log. Raft copies data, so the caller may use it again.
 // Propose fails on a follower, and on a leader that has called TransferLeader.
 func (g *Group) Propose(data []byte) error {
+	if g.steady.leader == g.id {
+		g.steadyPropose(data)
+		return nil
+	}
+	g.Resume()
 	s := g.scratch
 	s.entry.Data, s.entries[0] = data, &s.entry
 	return g.stepLocal(raftpb.MsgProp, uint64(g.id), s.entries[:])
 }
 
 // ProposeConfChange is Propose for a change of membership.
-func (g *Group) ProposeConfChange(cc *raftpb.ConfChangeV2) error { return g.raw.ProposeConfChange(cc) }
+func (g *Group) ProposeConfChange(cc *raftpb.ConfChangeV2) error {
+	return g.library().ProposeConfChange(cc)
+}
 
 // ApplyConfChange makes a committed change of membership take effect. A leader that is no
 // longer a voter steps down.
 func (g *Group) ApplyConfChange(cc *raftpb.ConfChangeV2) { g.raw.ApplyConfChange(cc) }
 
 // Campaign asks for pre-votes, and then for votes if a majority grants them.
-func (g *Group) Campaign() { _ = g.raw.Campaign() }
+func (g *Group) Campaign() { _ = g.library().Campaign() }
 
 // ForgetLeader lets a follower grant votes. Raft ignores candidates until an election timeout
 // has passed since it heard from its leader, and without ticks that is for ever.
-func (g *Group) ForgetLeader() { _ = g.raw.ForgetLeader() }
+func (g *Group) ForgetLeader() { _ = g.library().ForgetLeader() }
 
 // TransferLeader tells a follower to campaign at once, in an election that IsTransferVote marks.
 // This leader accepts no further proposal in its term, even if the follower never campaigns.
-func (g *Group) TransferLeader(to ranges.ReplicaID) { g.raw.TransferLeader(uint64(to)) }
+func (g *Group) TransferLeader(to ranges.ReplicaID) { g.library().TransferLeader(uint64(to)) }
 
 // IsTransferVote reports whether a request for a vote was caused by TransferLeader. Raft grants
 // such a request even while it has a leader.
@@ -198,8 +298,13 @@ func (g *Group) AdoptCommit(from ranges.ReplicaID, term ranges.Term, commit rang
 }
 
 // ResendFrom has the leader of term send entries to each follower whose next entry is first.
-// Raft does that on any answer to a heartbeat, so ResendFrom forges the answers.
+// Raft does that on any answer to a heartbeat, so ResendFrom forges the answers. Storage must have
+// the entries until the next Ready has been taken.
 func (g *Group) ResendFrom(first ranges.Index, term ranges.Term) {
+	if g.IsSteady() {
+		g.steady.pending = true // A follower that Storage has put off is not paused.
+		return
+	}
 	var followers []ranges.ReplicaID
 	g.raw.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
 		id := ranges.ReplicaID(member)
