@@ -88,6 +88,7 @@ Written by `go run ./tools/journal`.
 - [Spaces, and writing behind](decisions/spaces.md)
 - [Splitting the replica by its state](decisions/splitting-the-replica.md)
 - [A write carries a time on its range's clock](decisions/stamps.md)
+- [A steady path around the Raft library](decisions/steady-path.md)
 - [What a write costs the event loop](decisions/thin-path.md)
 - [The status shows what was counted, and what has arrived](decisions/true-figures.md)
 - [Rolling upgrades](decisions/upgrades.md)
