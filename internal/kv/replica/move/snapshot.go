@@ -91,6 +91,14 @@ func (s Sender) Offer(id ranges.ReplicaID) {
 	s.OfferAt(id, s.priority(to))
 }
 
+// Answer is Offer for a replica that says it has no data. A follower leaves a paced snapshot to its leader, which alone
+// remembers that one had to be stopped. See journal/bugs/two-senders-stop-two-snapshots.md.
+func (s Sender) Answer(id ranges.ReplicaID) {
+	if to, _ := s.State.Desc.Replica(id); s.Follows == 0 || to.ID == id && s.priority(to) == ranges.Rescue {
+		s.Offer(id)
+	}
+}
+
 // OfferAt offers a snapshot to a member that has not just been offered one.
 func (s Sender) OfferAt(id ranges.ReplicaID, priority ranges.Priority) {
 	s.Offers.list = slices.DeleteFunc(s.Offers.list, func(o offer) bool { return o.ends <= s.Now() })
