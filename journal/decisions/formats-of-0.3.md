@@ -15,7 +15,7 @@ This entry fixes where each new field goes before any is built. **It is an agree
 ## Each format
 | Gate | Where | Encoding | Without it |
 |---|---|---|---|
-| `LogSectors` | The Raft log, format 3, from a new segment on | Each sector of 512 bytes ends with 10: a checksum salted with the file and the offset (4), the frame's number (4) and its count of sectors (2). A frame begins on a fresh page, and ends with a page of parity. New files are filled with stamped sectors. A `Position` counts payload only | Format 2, with two syncs |
+| `LogSectors` | The Raft log, format 3, from a new segment on | Each sector of 512 bytes ends with a stamp of 16, and the sync of a frame also writes a page of parity. New files are filled with stamped sectors. [Where that departs from the agreement](one-sync.md) | Format 2, with two syncs |
 | `VouchedReads` | Frames from a client; the heartbeat, as kind 64; the forward, as kind 65 | A frame begins with its sender's machine and clock. A heartbeat adds the last one heard and its machine, and a forward its sender's clock. [Why](vouched-reads.md) | A follower confirms the read |
 | `ClosedRanges` | A request, an entry and a range's records | The op `SetGate`, the flag `ForRestore` and the record `a`. See [serving-only-when-whole.md](serving-only-when-whole.md) | A restore is refused |
 | `LinkCounts`, `LinkCredit` | The heartbeat, as kind 64 | After the fields of 0.2.0, one record for each loop: bytes received, processed and synced on that loop's link, and the byte up to which the peer may send. All count from the link's last handshake, and never fall, so a lost heartbeat costs nothing. Raft's frames repeat the last of them, since credit cannot wait 200 ms. Until credit is built there is only [a count of messages](behind-or-stuck.md) | A fixed window |

@@ -5,6 +5,9 @@ const (
 	// LinkCounts has heartbeats say how far the sender has got with the receiver's messages.
 	LinkCounts = V0_3
 
+	// LogSectors is format 3 of the Raft log, in which each sector carries its own proof, and a batch needs one sync.
+	LogSectors = V0_3
+
 	// Receipts has entries carry readings of their range's clock. Logs and range states then keep track of those, and replicas tell their ages.
 	Receipts = V0_3
 
@@ -21,7 +24,6 @@ const (
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.
 const (
-	LogSectors   = V0_3 // Each sector of the Raft log carries its own proof.
 	LinkCredit   = V0_3 // Followers tell leaders how much they may send.
 	RangeLoops   = V0_3 // A descriptor names the loop that runs its range.
 	FiveReplicas = V0_3 // A descriptor names its number of voters.

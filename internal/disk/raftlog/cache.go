@@ -68,10 +68,13 @@ func (g *Group) cache(entries []*raftpb.Entry) {
 	}
 }
 
-// trimCache brings the cache within its bound. It cannot be part of Append, because it changes
+// CacheFull reports whether TrimCache has anything to do.
+func (l *Log) CacheFull() bool { return l.cache.bytes.Load() > l.opts.CacheBytes }
+
+// TrimCache brings the cache within its bound. It cannot be part of Append, because it changes
 // other Groups, which other goroutines may be using then.
-func (l *Log) trimCache() {
-	for c := &l.cache; c.bytes.Load() > l.opts.CacheBytes; {
+func (l *Log) TrimCache() {
+	for c := &l.cache; l.CacheFull(); {
 		victim := c.queue[0]
 		victim.queued, c.queue = false, c.queue[1:]
 		victim.Evict(victim.Last())

@@ -28,7 +28,8 @@ import (
 // and no payload is summed twice. The header also has a second checksum of the same bytes, of another
 // kind, which only a mend looks at. Version 0.1.0 ignores it, and writes zero in its place.
 const (
-	formatVersion = 2
+	formatVersion = 3 // See sector.go.
+	plainVersion  = 2 // Its files hold the frames as they are.
 
 	// Frames start at multiples of their header's size, so that a header lies
 	// within one sector and is never torn.
@@ -52,7 +53,7 @@ func (s salt) sum(at Position, b []byte) uint32 {
 	return crc32.Update(uint32(s)^uint32(at), castagnoli, b)
 }
 
-// frameStart returns where the frame begins that follows one ending at end.
+// frameStart returns where the frame begins that follows one ending at end, in format 2.
 func frameStart(end Position) Position { return (end + headerBytes - 1) &^ (headerBytes - 1) }
 
 // A fileNumber names a segment file. It says nothing about the file's place in
@@ -67,18 +68,23 @@ func parseFileName(name string) (fileNumber, bool) {
 }
 
 // A mark says where the log begins, and how far it is known to reach. It is
-// synced after every frame, and before that frame counts as synced. It is never a frame ahead.
+// never a frame ahead. In format 2 it is synced after every frame, and before that frame counts as synced.
+// In format 3 it follows only a frame that frees a segment, and catches up when the log is idle.
 // Version 0.1.0 rarely synced it, so a mark which that left may be old.
 type mark struct {
 	salt      salt
 	firstFile fileNumber
 	first     Position
 	synced    Position
+	stamped   bool // The log may have files in format 3.
 }
 
 func (m mark) encode() []byte {
 	b := make([]byte, markBytes)
-	le.PutUint32(b[4:], formatVersion)
+	le.PutUint32(b[4:], plainVersion)
+	if m.stamped {
+		le.PutUint32(b[4:], formatVersion)
+	}
 	le.PutUint32(b[8:], uint32(m.salt))
 	le.PutUint32(b[12:], uint32(m.firstFile))
 	le.PutUint64(b[16:], uint64(m.first))
@@ -91,14 +97,16 @@ func decodeMark(b []byte) (mark, error) {
 	if le.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
 		return mark{}, fmt.Errorf("%w: %s is missing or fails its checksum", ErrDamaged, markName)
 	}
-	if v := le.Uint32(b[4:]); v != formatVersion {
-		return mark{}, fmt.Errorf("format version %d is unknown to this build, which reads %d", v, formatVersion)
+	v := le.Uint32(b[4:])
+	if v != plainVersion && v != formatVersion {
+		return mark{}, fmt.Errorf("format version %d is unknown to this build, which reads %d and %d", v, plainVersion, formatVersion)
 	}
 	return mark{
 		salt:      salt(le.Uint32(b[8:])),
 		firstFile: fileNumber(le.Uint32(b[12:])),
 		first:     Position(le.Uint64(b[16:])),
 		synced:    Position(le.Uint64(b[24:])),
+		stamped:   v == formatVersion,
 	}, nil
 }
 

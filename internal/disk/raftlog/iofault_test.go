@@ -97,6 +97,7 @@ func (m *model) live(fs raftlog.FS, rounds int) (err error) {
 	if err != nil {
 		return err
 	}
+	err = chooseFormat(m.t, m.log)
 	m.synced = m.log.Synced()
 	for ; rounds > 0 && err == nil; rounds-- {
 		err = m.round()
@@ -109,6 +110,7 @@ func (m *model) round() error {
 		m.change()
 	}
 	m.log.Reclaim(m.truncateThrough)
+	m.log.TrimCache()
 	batch := m.log.Seal()
 	if err := batch.Write(); err != nil {
 		return err

@@ -14,8 +14,8 @@
 // elsewhere and hand back. The caller must also call Reclaim regularly, or the log only grows.
 // Only Group.Entries and Reclaim wait for the disk themselves, to read a
 // bounded amount of the entries that have left the cache.
-// Different goroutines may use different Groups at once, provided that no method of the Log but
-// Synced is called meanwhile.
+// Different goroutines may use different Groups at once, provided that no method of the Log is called
+// meanwhile but Synced, Appended, Unsynced, CacheFull, Touch, UseSectors, Seal and Finish.
 //
 // It promises that:
 //   - Open finds a prefix of the records that were appended, which reaches at
@@ -23,7 +23,8 @@
 //   - Open mends damage within one page of a segment or of the mark. Otherwise a bad payload costs
 //     one entry, which keeps its index and term: see Group.Lost. Open reports any other damage
 //     to synced records as ErrDamaged.
-//   - Neither is mistaken for a torn write, since a Batch syncs the mark after its frame.
+//   - Neither is mistaken for a torn write, since each sector says which write it is from. Until UseSectors
+//     is called, a Batch syncs the mark after its frame instead.
 //   - Damage that is found while the Log is open, by a read or a Scrub, is healed:
 //     Reclaim drops the segment once it has relocated what is still needed of it.
 //   - A group's State is never lost to the recycling of segments.
@@ -39,6 +40,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
@@ -89,24 +91,29 @@ type Log struct {
 	copied   int64 // What has been relocated within copyRoom, less what has been freed since.
 	salt     salt
 	markFile File
+	stamped  bool  // See UseSectors.
+	markDue  bool  // The next Batch must write the mark.
 	failure  error // A failed read in Reclaim, for the next Batch to report.
 
 	// mu guards what Groups change of the Log: the pending frame, the head segment's
-	// accounts, the cache's queue, the relocation and the record of damage.
+	// accounts, the cache's queue, the relocation and the record of damage. It also guards what Seal and Finish change.
 	mu sync.Mutex
 
 	groups []*Group // In order of creation.
 	byID   map[ranges.RangeID]*Group
 	cache  cache
 
-	segments   []*segment // Oldest first; the last one takes new records.
-	freshBytes int64      // The sum of the segments' freshBytes.
-	parity     parity     // The sum of the segments' parity.
-	synced     Position
-	pending    frame  // Not yet sealed.
-	writing    *Batch // Sealed, not yet finished.
-	idle       frame  // Holds only the buffers that the next pending frame will reuse.
-	burstLeft  int    // For how many more frames those may be large.
+	segments   []*segment    // Oldest first; the last one takes new records.
+	freshBytes int64         // The sum of the segments' freshBytes.
+	parity     parity        // The sum of the parity of the segments in format 2.
+	synced     atomic.Uint64 // A Position.
+	marked     Position      // What the latest mark says of that.
+	touched    bool          // See Touch.
+	charged    bool          // Callers have appended to the pending frame.
+	pending    frame         // Not yet sealed.
+	writing    *Batch        // Sealed, not yet finished.
+	idle       frame         // Holds only the buffers that the next pending frame will reuse.
+	burstLeft  int           // For how many more frames those may be large.
 	buffers    batchBuffers
 
 	relocation *Group // Indexes the entries copied so far by the relocation that is under way, if any.
@@ -148,6 +155,44 @@ type segment struct {
 	freshBytes, relocatedBytes int64
 }
 
+// frameAfter returns where the frame begins that follows one of s that ends at end.
+func (s *segment) frameAfter(end Position) Position {
+	return s.start + roundUp(end-s.start, s.number.alignment())
+}
+
+// capacity returns how many bytes of frames f takes without growing.
+func (f file) capacity() int64 {
+	if !f.number.stamped() {
+		return f.size
+	}
+	return (f.size/sectorBytes - paritySectors - 1) * bodyBytes // An old sector must follow the last frame, to show that it is the last.
+}
+
+// sizeFor returns the least size at which f has that capacity.
+func (f file) sizeFor(capacity int64) int64 {
+	if !f.number.stamped() {
+		return capacity
+	}
+	return roundUp(int64(sectorsFor(int(capacity))+paritySectors+1)*sectorBytes, pageBytes)
+}
+
+// UseSectors has the log go over to format 3, in which a Batch needs one sync. That takes a
+// few batches, and is for good: version 0.2.0 cannot open the log afterwards.
+func (l *Log) UseSectors() { l.stamped = true }
+
+// retirePlainFiles follows the sync of a mark that announces format 3. No later segment is in format 2.
+func (l *Log) retirePlainFiles() {
+	l.lastFile = max(l.lastFile, firstStampedFile)
+	l.unused, l.spares = append(l.unused, l.spares...), nil
+	if l.blank.File != nil {
+		l.unused = append(l.unused, l.blank)
+	}
+	l.blank = file{}
+}
+
+// isCurrent reports whether f is in the format that new segments have.
+func (l *Log) isCurrent(f file) bool { return f.number.stamped() == l.lastFile.stamped() }
+
 // Group returns a range's log, which is empty if it never had one. The pointer
 // stays valid until the Log is closed.
 func (l *Log) Group(id ranges.RangeID) *Group {
@@ -168,20 +213,30 @@ func (l *Log) Groups() iter.Seq[*Group] { return slices.Values(l.groups) }
 
 // Appended returns the Position of the latest record.
 func (l *Log) Appended() Position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.appended()
+}
+
+func (l *Log) appended() Position {
 	switch {
 	case len(l.pending.bytes) > 0:
 		return l.pending.end()
 	case l.writing != nil:
 		return l.writing.mark.synced
 	}
-	return l.synced
+	return l.Synced()
 }
 
 // Synced returns the Position through which records are durable.
-func (l *Log) Synced() Position { return l.synced }
+func (l *Log) Synced() Position { return Position(l.synced.Load()) }
 
 // Unsynced returns how many bytes are not durable yet.
-func (l *Log) Unsynced() int64 { return int64(l.Appended() - l.synced) }
+func (l *Log) Unsynced() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int64(l.appended() - l.Synced())
+}
 
 // DiskBytes returns the size of all segment files, spare ones included.
 func (l *Log) DiskBytes() int64 { return l.diskBytes }
@@ -238,14 +293,18 @@ func (l *Log) liveBytes() int64 { return int64(l.pending.end() - l.segments[0].s
 func (l *Log) account(bytes int) {
 	l.head().freshBytes += int64(bytes)
 	l.freshBytes += int64(bytes)
+	l.charged = true
 }
 
-// accountIfEmpty charges for a frame without records. Otherwise the empty frames that Touch
-// asks for would not count towards the retention, and an idle log would grow for ever.
-func (l *Log) accountIfEmpty(f frame) {
-	if len(f.bytes) == headerBytes {
+// accountOverhead charges for what a frame takes besides its records, where that can be most of it. Otherwise a log of empty
+// or small frames would outgrow its retention. A frame that only relocates is free: see overdue.
+func (l *Log) accountOverhead(f frame) {
+	if head := l.head(); head.number.stamped() && l.charged {
+		l.account(headerBytes + int(head.frameAfter(f.end())-f.end()))
+	} else if len(f.bytes) == headerBytes {
 		l.account(headerBytes)
 	}
+	l.charged = false
 }
 
 func (l *Log) newFile() file {

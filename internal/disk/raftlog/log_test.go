@@ -33,6 +33,7 @@ func open(t testing.TB, fs raftlog.FS, opts raftlog.Options) *raftlog.Log {
 	t.Helper()
 	l, err := raftlog.Open(fs, opts)
 	must(t, err)
+	must(t, chooseFormat(t, l))
 	return l
 }
 
@@ -59,6 +60,7 @@ func add(g *raftlog.Group, size int) {
 
 func flush(t testing.TB, l *raftlog.Log) {
 	t.Helper()
+	l.TrimCache()
 	if b := l.Seal(); b != nil {
 		must(t, b.Write())
 		l.Finish(b)

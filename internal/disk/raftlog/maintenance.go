@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Zeros are synced in steps this small, so that the log's own sync never
+	// Filler is synced in steps this small, so that the log's own sync never
 	// queues behind much.
 	fillStepBytes = 256 << 10
 
@@ -30,13 +30,14 @@ func (l *Log) spareBytes() int64 {
 }
 
 // A Maintenance is slow work on segment files that no record waits for: recycling old segments,
-// deleting surplus ones, and filling a spare with zeros.
+// deleting surplus ones, and filling a spare.
 type Maintenance struct {
 	fs       FS
+	salt     salt
 	markFile File
 	spares   []file // The files to keep for reuse.
 	surplus  []file // The files to delete.
-	fill     file   // A spare to create and fill with zeros, if it has a number.
+	fill     file   // A spare to create and fill, if it has a number.
 	done     bool
 
 	// What could not be done for lack of disk space or of file descriptors.
@@ -47,13 +48,13 @@ type Maintenance struct {
 // Maintenance returns work to be done and then passed to FinishMaintenance. It returns nil
 // if there is none, or if the last Maintenance is not finished.
 func (l *Log) Maintenance() *Maintenance {
-	wantSpare := len(l.spares) == 0 && l.synced >= l.fillAfter
+	wantSpare := len(l.spares) == 0 && l.Synced() >= l.fillAfter
 	if l.maintenance != nil || (len(l.unused) == 0 && !wantSpare) {
 		return nil
 	}
-	m := &Maintenance{fs: l.fs, markFile: l.markFile}
+	m := &Maintenance{fs: l.fs, salt: l.salt, markFile: l.markFile}
 	// Segments are freed in bursts, as the engine flushes, and all will be needed again
-	// before the next flush. Deleting one costs filling its replacement with zeros, and the
+	// before the next flush. Deleting one costs filling its replacement, and the
 	// disk stalls while it discards the blocks (journal/decisions/disk-tail.md). So they are kept as spares, as
 	// far as that leaves the log within its limit.
 	size := l.spareBytes()
@@ -62,18 +63,18 @@ func (l *Log) Maintenance() *Maintenance {
 		room = size
 	}
 	for _, f := range l.spares {
-		room -= f.size
+		room -= f.capacity()
 	}
 	for _, f := range l.unused {
-		if !f.discard && room > 0 && f.size >= size-size/4 && f.size <= 2*l.opts.SegmentBytes+pageBytes {
-			m.spares, room = append(m.spares, f), room-f.size
+		if !f.discard && l.isCurrent(f) && room > 0 && f.capacity() >= size-size/4 && f.capacity() <= 2*l.opts.SegmentBytes+pageBytes {
+			m.spares, room = append(m.spares, f), room-f.capacity()
 		} else {
 			m.surplus = append(m.surplus, f)
 		}
 	}
 	if wantSpare && len(m.spares) == 0 {
 		m.fill = l.newFile()
-		m.fill.size = size
+		m.fill.size = m.fill.sizeFor(size)
 	}
 	l.maintenance, l.unused = m, nil
 	return m
@@ -113,7 +114,7 @@ func (m *Maintenance) recycle() error {
 
 func (m *Maintenance) makeSpare() error {
 	f := m.fill
-	err := m.writeZeros(&f)
+	err := m.salt.createFilled(m.fs, &f)
 	if err == nil {
 		m.spares = append(m.spares, f)
 		return nil
@@ -123,21 +124,6 @@ func (m *Maintenance) makeSpare() error {
 	}
 	f.size = 0 // It never counted towards DiskBytes.
 	return errors.Join(err, m.remove(&f))
-}
-
-// writeZeros creates f and fills it. It does not use fallocate, because blocks that are only reserved would still
-// change metadata at their first sync.
-func (m *Maintenance) writeZeros(f *file) error {
-	if err := create(m.fs, f); err != nil {
-		return err
-	}
-	zeros := make([]byte, min(f.size, fillStepBytes))
-	for offset := int64(0); offset < f.size; offset += fillStepBytes {
-		if err := writeSynced(f, zeros[:min(fillStepBytes, f.size-offset)], offset); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // remove deletes f, which may be closed or absent already.
@@ -163,7 +149,14 @@ func (l *Log) FinishMaintenance(m *Maintenance) {
 	if m != l.maintenance || !m.done {
 		panic("raftlog: finished a maintenance that was not done")
 	}
-	l.maintenance, l.spares = nil, append(l.spares, m.spares...)
+	l.maintenance = nil
+	for _, f := range m.spares {
+		if l.isCurrent(f) {
+			l.spares = append(l.spares, f)
+		} else {
+			l.unused = append(l.unused, f)
+		}
+	}
 	for _, f := range m.surplus {
 		l.diskBytes -= f.size
 	}
@@ -171,7 +164,7 @@ func (l *Log) FinishMaintenance(m *Maintenance) {
 	// the mark anew, which a failed sync may have left clean in memory but not on disk.
 	l.released = append(l.released, m.postponed...)
 	if m.unfilled {
-		l.fillAfter = l.synced + Position(m.fill.size)
+		l.fillAfter = l.Synced() + Position(m.fill.size)
 	} else {
 		l.diskBytes += m.fill.size
 	}

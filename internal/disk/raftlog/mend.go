@@ -94,7 +94,7 @@ func (s salt) suspects(b []byte, at Position) (offsets []int) {
 // mendFrame reports whether it has mended the frame at which replay has stopped. It does so
 // once: a log with more damage than that is not to be trusted.
 func (r *recovery) mendFrame() bool {
-	if r.mended != nil || r.pending.start+headerBytes > r.mark.synced {
+	if r.mended != nil || r.pending.start+headerBytes > r.mark.synced && !r.mayBeSynced() {
 		return false
 	}
 	m, ok := r.salt.mendBit(r.rest(), r.pending.start)
@@ -111,5 +111,5 @@ func (r *recovery) saveMend() error {
 		return nil
 	}
 	s := r.locate(r.mended.at)
-	return writeSynced(s, []byte{r.mended.byte}, int64(r.mended.at-s.start))
+	return writeSynced(s, []byte{r.mended.byte}, s.number.offsetOf(r.mended.at-s.start))
 }

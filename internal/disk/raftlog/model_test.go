@@ -99,6 +99,7 @@ func (m *model) between(lo, hi ranges.Index) ranges.Index {
 func (m *model) advanceBatch() {
 	switch {
 	case m.batch == nil:
+		m.log.TrimCache()
 		m.batch, m.written = m.log.Seal(), false
 	case !m.written:
 		must(m.t, m.batch.Write())
@@ -198,7 +199,7 @@ func TestRandomWorkSurvivesACrashAtEveryStep(t *testing.T) {
 				m.step()
 				must(t, m.log.CheckInvariants())
 			}
-			if most := int64(m.log.Appended() / 2); m.log.DiskBytes() > most {
+			if most := int64(m.log.Appended()/2) + parityBytes(t, m.fs); m.log.DiskBytes() > most {
 				t.Errorf("the log takes %d bytes after %d were written", m.log.DiskBytes(), m.log.Appended())
 			}
 		})

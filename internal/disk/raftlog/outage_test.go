@@ -40,7 +40,7 @@ func TestAnOutageLosesNoEntryOfARunningLog(t *testing.T) {
 			t.Fatal(err)
 		}
 		l.Finish(b)
-		l.Seal() // This empties the cache.
+		l.TrimCache()
 
 		real := probeDisk
 		probeDisk = func(string) error {

@@ -17,9 +17,13 @@ import (
 	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
 )
 
-// dropParity leaves the mark's file as version 0.1.0 makes it, so that Open can rebuild nothing.
+// dropParity leaves the mark's file as version 0.1.0 makes it, and zeroes the parity of format 3, so that Open can rebuild nothing.
 func dropParity(fs *memfs.FS) *memfs.FS {
 	fs.Corrupt(raftlog.MarkName, func(b []byte) []byte { return b[:32] })
+	names, _ := fs.List()
+	for _, name := range names {
+		fs.ZeroParity(name)
+	}
 	return fs
 }
 
@@ -284,7 +288,7 @@ func (m *model) restartWithABadPage() {
 	m.log, m.batch, m.maintenance = open(m.t, fs, m.opts), nil, nil
 	m.fs.SetHook(nil)
 	m.check(m.log)
-	if name != raftlog.MarkName {
+	if name != raftlog.MarkName && !inSectors(m.t) {
 		fs.Corrupt(name, func(b []byte) []byte { // Nothing mends the zeros between frames, which would be a second bad page.
 			for i := range sound {
 				if sound[i] == 0 {

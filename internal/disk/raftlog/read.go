@@ -26,23 +26,33 @@ func (g *Group) Entries(lo, hi ranges.Index, maxBytes uint64) ([]*raftpb.Entry, 
 	if lost := g.nextLost(lo); lost < hi {
 		return nil, fmt.Errorf("%w: entry %d of %v", ErrLostEntry, lost, g.id)
 	}
-	entries := make([]*raftpb.Entry, 0, hi-lo)
-	if g.onDisk(lo) {
-		f := g.plan(lo, hi)
-		f.Do()
-		loaded, err := g.FinishFetch(f)
-		if err != nil {
-			return nil, err
-		}
-		entries, lo = append(entries, loaded...), lo+ranges.Index(len(loaded))
+	uncached := g.uncached()
+	entries := make([]*raftpb.Entry, hi-lo)
+	if from := max(lo, uncached+1); from < hi {
+		copy(entries[from-lo:], g.cached[from-uncached-1:])
 	}
-	for uncached := g.uncached(); lo < hi; lo++ {
-		if lo > uncached {
-			return append(entries, g.cached[lo-uncached-1:hi-uncached-1]...), nil
-		}
-		entries = append(entries, g.log.unsyncedEntry(lo, g.slot(lo).at))
+	if lo > uncached {
+		return entries, nil
 	}
+	f := g.copyUnsynced(entries, lo, min(hi, uncached+1))
+	f.Do()
+	loaded, err := g.FinishFetch(f)
+	if err != nil {
+		return nil, err
+	}
+	copy(entries, loaded)
 	return entries, nil
+}
+
+// copyUnsynced puts those of [lo, hi) in their places that are not on disk yet, and returns the reads for the rest.
+func (g *Group) copyUnsynced(entries []*raftpb.Entry, lo, hi ranges.Index) *Fetch {
+	g.log.mu.Lock()
+	defer g.log.mu.Unlock()
+	f := g.plan(lo, hi)
+	for i := lo + ranges.Index(len(f.extents)); i < hi; i++ {
+		entries[i-lo] = g.log.unsyncedEntry(i, g.slot(i).at)
+	}
+	return f
 }
 
 // Fetch returns the reads that Entries would have to make, or nil if it needs none.
@@ -50,18 +60,27 @@ func (g *Group) Fetch(lo, hi ranges.Index, maxBytes uint64) *Fetch {
 	if !g.onDisk(lo) {
 		return nil
 	}
-	return g.plan(lo, g.fit(lo, hi, maxBytes))
+	hi = g.fit(lo, hi, maxBytes)
+	g.log.mu.Lock()
+	defer g.log.mu.Unlock()
+	return g.plan(lo, hi)
 }
 
 // Locate returns where on disk the payload of entry i begins, for tests that damage it.
 // It reports false unless g has that entry, and it is synced.
 func (g *Group) Locate(i ranges.Index) (name string, offset int, ok bool) {
-	if i <= g.truncated || i > g.Last() || g.slot(i).at >= g.log.synced {
+	if i <= g.truncated || i > g.Last() || g.slot(i).at >= g.log.Synced() {
 		return "", 0, false
 	}
 	at := g.slot(i).at
 	seg := g.log.locate(at)
-	return seg.number.name(), int(at-seg.start) + entryHeaderBytes, true
+	return seg.number.name(), int(seg.number.offsetOf(at - seg.start + entryHeaderBytes)), true
+}
+
+// LocateEnd is like Group.Locate, for the last byte that is synced.
+func (l *Log) LocateEnd() (name string, offset int) {
+	seg := l.locate(l.Synced() - 1)
+	return seg.number.name(), int(seg.number.offsetOf(l.Synced() - 1 - seg.start))
 }
 
 // fit returns where the entries from lo on must end to fit maxBytes.
@@ -76,7 +95,9 @@ func (g *Group) fit(lo, hi ranges.Index, maxBytes uint64) ranges.Index {
 }
 
 // onDisk reports whether entry i can only be read from disk. All entries before it then are too.
-func (g *Group) onDisk(i ranges.Index) bool { return i <= g.uncached() && g.slot(i).at < g.log.synced }
+func (g *Group) onDisk(i ranges.Index) bool {
+	return i <= g.uncached() && g.slot(i).at < g.log.Synced()
+}
 
 // A Fetch is a read of consecutive entries from disk, to be done and then passed to
 // FinishFetch. The Log does not wait for it, so its files may meanwhile be reused or deleted.
@@ -145,7 +166,12 @@ func (f *Fetch) reread(x extent, e encodedEntry) error {
 }
 
 // into reads the first bytes of x into b.
-func (x extent) into(b []byte) error { return readAt(x.file, b, int64(x.start-x.fileStart)) }
+func (x extent) into(b []byte) error {
+	if x.file.number.stamped() {
+		return readBodies(x.file, b, x.start-x.fileStart, nil) // An entry has a checksum of its own.
+	}
+	return readAt(x.file, b, int64(x.start-x.fileStart))
+}
 
 // FinishFetch returns what f has read, as far as the entries still lie where f looked
 // for them. The rest have been truncated, replaced or relocated since, and what f found in
@@ -162,7 +188,7 @@ func (g *Group) FinishFetch(f *Fetch) ([]*raftpb.Entry, error) {
 		if n < len(f.entries) {
 			continue
 		}
-		err := fmt.Errorf("entry %d of %v, at byte %d of %s: %w", i, g.id, x.start-x.fileStart, x.file.number.name(), f.err)
+		err := fmt.Errorf("entry %d of %v, at byte %d of %s: %w", i, g.id, x.file.number.offsetOf(x.start-x.fileStart), x.file.number.name(), f.err)
 		if isDamage(err) {
 			g.lose(i)
 			err = fmt.Errorf("%w: %w", ErrLostEntry, err)
@@ -203,8 +229,6 @@ func (d *loadedEntry) fill(index ranges.Index, e encodedEntry, own func([]byte) 
 
 // unsyncedEntry copies an entry out of a buffer that will be reused.
 func (l *Log) unsyncedEntry(index ranges.Index, at Position) *raftpb.Entry {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	f := &l.pending
 	if at < f.start {
 		f = &l.writing.frame

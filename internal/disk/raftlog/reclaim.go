@@ -208,7 +208,7 @@ func (l *Log) releaseOldest() {
 	oldest := l.segments[0]
 	oldest.discard = oldest.damaged
 	l.released = append(l.released, oldest.file)
-	l.parity.add(oldest.parity[:], 0)
+	l.addParity(oldest, new(oldest.parity))
 	l.freshBytes -= oldest.freshBytes
 	l.copied = max(l.copied-int64(l.segments[1].start-oldest.start), 0)
 	l.segments = slices.Delete(l.segments, 0, 1)

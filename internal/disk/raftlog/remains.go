@@ -59,7 +59,7 @@ func (r *recovery) readParts() (parts []*Log, err error) {
 		if part != nil && part.pending.start != s.start {
 			part = nil
 		}
-		for at := s.start; int(at-s.start) < len(r.content); at += headerBytes {
+		for at := s.start; int(at-s.start) < len(r.content); at += s.number.alignment() {
 			if part == nil && !r.mark.salt.isHeader(r.content[at-s.start:], at) {
 				continue
 			} else if part == nil {
@@ -109,7 +109,7 @@ func (r *recovery) findSegments() (segments []segment, err error) {
 			return nil, err
 		}
 		s, found := segment{file: f}, false
-		for offset := 0; offset+headerBytes <= len(r.content); offset += headerBytes {
+		for offset := 0; offset+headerBytes <= len(r.content); offset += int(f.number.alignment()) {
 			b := r.content[offset:]
 			if at := claimedPosition(b); at >= s.start+Position(offset) && r.mark.salt.isHeader(b, at) {
 				s.start, found = at-Position(offset), true

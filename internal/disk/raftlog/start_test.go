@@ -41,8 +41,8 @@ func TestStartAndWriteMakeOneLog(t *testing.T) {
 		} else {
 			must(t, batch.Write())
 		}
-		if readMark() == oldMark {
-			t.Fatalf("batch %d left the mark as it was", i)
+		if (readMark() == oldMark) != inSectors(t) {
+			t.Fatalf("batch %d must write the mark in format 2, and only then", i)
 		}
 		l.Finish(batch)
 		doMaintenance(t, l)

@@ -12,7 +12,10 @@ import (
 
 // These constants and the three structures below are the kernel's, from linux/io_uring.h.
 const (
+	opSync  = 3
 	opWrite = 23
+
+	syncDataOnly = 1
 
 	flagLink        = 1 << 2 // The next request waits for this one, and is dropped if this one fails.
 	flagAsync       = 1 << 4 // A thread of the kernel does all of the work, and the caller none.
@@ -61,14 +64,14 @@ type Ring struct {
 
 	// While a chain runs:
 	done    func(error)
-	buffers [maxChain][]byte // Keeps what the kernel reads on the heap, where nothing moves.
+	buffers [MaxChain][]byte // Keeps what the kernel reads on the heap, where nothing moves.
 }
 
 // New returns a Ring that adds to the given eventfd whenever a chain ends. It fails where
 // io_uring is absent, too old or forbidden.
 func New(eventFD int) (*Ring, error) {
 	r := new(Ring)
-	fd, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, maxChain, uintptr(unsafe.Pointer(&r.params)), 0)
+	fd, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, MaxChain, uintptr(unsafe.Pointer(&r.params)), 0)
 	if errno != 0 {
 		return nil, os.NewSyscallError("io_uring_setup", errno)
 	}
@@ -85,15 +88,15 @@ func (r *Ring) attach(eventFD int32) (err error) {
 		return errors.ErrUnsupported
 	}
 	const access = unix.PROT_READ | unix.PROT_WRITE
-	r.rings, err = unix.Mmap(r.fd, 0, int(r.params.sq.array)+4*maxChain, access, unix.MAP_SHARED)
+	r.rings, err = unix.Mmap(r.fd, 0, int(r.params.sq.array)+4*MaxChain, access, unix.MAP_SHARED)
 	if err != nil {
 		return err
 	}
-	r.entries, err = unix.Mmap(r.fd, requestsOffset, maxChain*int(unsafe.Sizeof(request{})), access, unix.MAP_SHARED)
+	r.entries, err = unix.Mmap(r.fd, requestsOffset, MaxChain*int(unsafe.Sizeof(request{})), access, unix.MAP_SHARED)
 	if err != nil {
 		return err
 	}
-	for i := range uint32(maxChain) {
+	for i := range uint32(MaxChain) {
 		r.word(r.params.sq.array + 4*i).Store(i)
 	}
 	if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, uintptr(r.fd), registerEventFD, uintptr(unsafe.Pointer(&eventFD)), 1, 0, 0); errno != 0 {
@@ -110,10 +113,10 @@ func (r *Ring) word(offset uint32) *atomic.Uint32 {
 // or for a lock of the file system. If the kernel does not take the chain, Start reports
 // false, and nothing has been written.
 func (r *Ring) Start(done func(error), chain ...Write) (started bool) {
-	if r.done != nil || len(chain) > maxChain {
+	if r.done != nil || len(chain) > MaxChain {
 		panic("uring: too many writes at once")
 	}
-	requests := (*[maxChain]request)(unsafe.Pointer(&r.entries[0]))
+	requests := (*[MaxChain]request)(unsafe.Pointer(&r.entries[0]))
 	tail := r.word(r.params.sq.tail)
 	first := tail.Load()
 	for i, w := range chain {
@@ -121,7 +124,7 @@ func (r *Ring) Start(done func(error), chain ...Write) (started bool) {
 			return false
 		}
 		r.buffers[i] = w.Bytes
-		requests[(first+uint32(i))%maxChain] = newRequest(w, i == len(chain)-1)
+		requests[(first+uint32(i))%MaxChain] = newRequest(w, i == len(chain)-1)
 	}
 	tail.Store(first + uint32(len(chain)))
 	// The queue's head tells all that matters of the result.
@@ -139,13 +142,14 @@ func (r *Ring) Start(done func(error), chain ...Write) (started bool) {
 }
 
 func newRequest(w Write, last bool) request {
-	q := request{
-		op: opWrite, flags: flagAsync, fd: int32(w.FD), offset: uint64(w.Offset),
-		address: uint64(uintptr(unsafe.Pointer(&w.Bytes[0]))), length: uint32(len(w.Bytes)),
-		userData: uint64(len(w.Bytes)), // It comes back beside the number of bytes written.
-	}
-	if w.Durable {
-		q.writeFlags = unix.RWF_DSYNC
+	q := request{op: opSync, flags: flagAsync, fd: int32(w.FD), writeFlags: syncDataOnly}
+	if len(w.Bytes) > 0 {
+		q.op, q.offset, q.writeFlags = opWrite, uint64(w.Offset), 0
+		q.address, q.length = uint64(uintptr(unsafe.Pointer(&w.Bytes[0]))), uint32(len(w.Bytes))
+		q.userData = uint64(len(w.Bytes)) // It comes back beside the number of bytes written.
+		if w.Durable {
+			q.writeFlags = unix.RWF_DSYNC
+		}
 	}
 	if !last {
 		q.flags |= flagLink | flagSkipSuccess
@@ -164,7 +168,7 @@ func (r *Ring) Reap() {
 	c := *(*completion)(unsafe.Pointer(&r.rings[offset]))
 	head.Add(1)
 	done := r.done
-	r.done, r.buffers = nil, [maxChain][]byte{}
+	r.done, r.buffers = nil, [MaxChain][]byte{}
 	switch {
 	case c.result < 0:
 		done(os.NewSyscallError("write", unix.Errno(-c.result)))

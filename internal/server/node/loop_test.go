@@ -37,6 +37,7 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 	batch := log.Seal()
 	must(batch.Write())
 	log.Finish(batch)
+	log.TrimCache()
 	names, err := files.List()
 	must(err)
 	for _, name := range names {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -46,6 +47,14 @@ func invertByte(t *testing.T, path string, offset int) {
 func dropParity(t *testing.T, n *localcluster.Node) {
 	t.Helper()
 	check(t, os.Truncate(n.Dir+"/store/log/MARK", 32))
+	paths, _ := filepath.Glob(n.Dir + "/store/log/*.seg")
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		check(t, err)
+		from, to := raftlog.ParityOf(filepath.Base(path))
+		clear(content[min(from, len(content)):min(to, len(content))])
+		check(t, os.WriteFile(path, content, 0o600))
+	}
 }
 
 // After a kill the replica cannot do without the entry, and must be copied afresh.

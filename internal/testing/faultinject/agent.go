@@ -43,7 +43,7 @@ func Platform(dir, proxyAddr string, readDelay time.Duration, ownMachine bool) (
 	p.DataFS, p.Clock.Read = dataFS{vfs.Default, a, readDelay}, a.clock.read
 	p.Clock.Machine = machineOf(dir, a.faults.Load().Reboots)
 	p.WallClockError = func() time.Duration { return a.faults.Load().DateError }
-	p.WrapLogFile = func(f raftlog.OSFile) raftlog.OSFile { return logFile{f, a, raftlog.IsMark(f)} }
+	p.WrapLogFile = func(f raftlog.OSFile) raftlog.OSFile { return logFile{f, a, raftlog.IsMark(f), new(atomic.Bool)} }
 	p.DiskSize, p.Drops, p.MaxPinnedBytes = a.diskSize, a.drops, a.faults.Load().PinLimit
 	if !a.faults.Load().Direct {
 		p.Dialer = func(ctx context.Context, addr string) (net.Conn, error) { return dialThrough(ctx, proxyAddr, addr) }

@@ -1,6 +1,7 @@
 package faultinject
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +14,8 @@ import (
 type logFile struct {
 	raftlog.OSFile
 	agent  *agent
-	isMark bool // A batch waits for the disk once, at its frame, so that a delay is that of the whole batch.
+	isMark bool         // A batch waits for the disk once, at its frame, so that a delay is that of the whole batch.
+	waited *atomic.Bool // A write has waited since the last sync.
 }
 
 func (f logFile) ReadAt(b []byte, offset int64) (int, error) {
@@ -26,10 +28,16 @@ func (f logFile) ReadAt(b []byte, offset int64) (int, error) {
 // WriteAt waits before it writes, so a node that is killed meanwhile loses the write, as
 // it would in a power cut.
 func (f logFile) WriteAt(b []byte, offset int64) (int, error) {
-	if !f.isMark {
+	if !f.isMark && !f.waited.Load() {
 		f.agent.awaitDisk()
+		f.waited.Store(true)
 	}
 	return f.OSFile.WriteAt(b, offset)
+}
+
+func (f logFile) Sync() error {
+	f.waited.Store(false)
+	return f.OSFile.Sync()
 }
 
 // Descriptor lets the log write through io_uring, except while the disk is to be slow.

@@ -16,6 +16,7 @@ import (
 type rottenEntry struct {
 	of      ranges.RangeID
 	entry   *raftpb.Entry // As it was written.
+	file    string
 	flipped bool
 	ended   bool // The fault ended while the node was down. Its next start finds the damage.
 }
@@ -52,7 +53,7 @@ func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal f
 	if !synced || g.BytesAfter(i-1) == g.BytesAfter(i) || g.Lost() != 0 {
 		return func() {}
 	}
-	rot := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0]}
+	rot := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0], file: name}
 	n.rottenEntry = rot
 	flip := func() {
 		if nameNow, offsetNow, _ := g.Locate(i); n.rottenEntry == rot && nameNow == name && offsetNow == offset {
@@ -113,6 +114,26 @@ func (n *node) reopenWithBadPage(l *raftlog.Log) *raftlog.Log {
 		c.count("page-rebuilt")
 	}
 	return l
+}
+
+// harmLastFrame zeroes or misplaces the last sector that was synced, before any start has moved the mark past it.
+// It works on a copy of the disk, which must open with all that it had.
+func (n *node) harmLastFrame() {
+	c, files := n.c, n.files.Clone()
+	sound, err := raftlog.Open(n.files.Clone(), c.profile.log)
+	if err != nil || sound.DamagedFiles() > 0 || len(sound.WithLostEntries()) > 0 || sound.Synced() != n.lastSynced || n.lastSynced == 0 {
+		return
+	}
+	name, offset := sound.LocateEnd()
+	if c.chance(0.5) {
+		files.Zero(name, offset)
+	} else {
+		files.Misplace(name, offset, c.IntN(len(files.Content(name))))
+	}
+	c.count("last-frame-harmed")
+	if l, err := raftlog.Open(files, c.profile.log); err != nil || l.Synced() != sound.Synced() || len(l.WithLostEntries()) > 0 {
+		c.violated(Durable, "a bad sector at byte %d of %s has cost %v its last frame: %v", offset, name, n.id, err)
+	}
 }
 
 func (c *cluster) logIsRotten() bool {

@@ -210,17 +210,46 @@ func (m *FS) Content(name string) []byte {
 
 // Flip inverts one byte of a file. Unlike Corrupt, it makes no unsynced write durable.
 func (m *FS) Flip(name string, offset int) {
+	m.harm(name, offset, func(sector []byte) {
+		if within := offset % sectorBytes; within < len(sector) {
+			sector[within] ^= 0xff
+		}
+	})
+}
+
+// Zero is like Flip, but clears the sector around offset.
+func (m *FS) Zero(name string, offset int) {
+	m.harm(name, offset, func(sector []byte) { clear(sector) })
+}
+
+// Misplace is like Flip, but gives the sector around offset the content of that around from.
+func (m *FS) Misplace(name string, offset, from int) {
+	other := m.Content(name)[from/sectorBytes*sectorBytes:]
+	m.harm(name, offset, func(sector []byte) { copy(sector, other) })
+}
+
+// ZeroParity clears the parity of a segment that has its own.
+func (m *FS) ZeroParity(name string) {
+	from, to := raftlog.ParityOf(name)
+	for offset := from; offset < to; offset += sectorBytes {
+		m.Zero(name, offset)
+	}
+}
+
+// harm changes the sector around offset, if there is one, whichever content a crash leaves it.
+func (m *FS) harm(name string, offset int, change func(sector []byte)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	n := m.files[name]
-	n.data[offset] ^= 0xff
-	past := slices.Clone(n.history[offset/sectorBytes]) // A Clone of the FS shares these.
+	n, sector := m.files[name], offset/sectorBytes
+	if n == nil || offset >= len(n.data) {
+		return
+	}
+	change(n.sector(sector))
+	past := slices.Clone(n.history[sector]) // A Clone of the FS shares these.
 	for i := range past {
-		if within := offset % sectorBytes; within < len(past[i]) {
-			past[i] = slices.Clone(past[i])
-			past[i][within] ^= 0xff
-			n.history[offset/sectorBytes] = past
-		}
+		past[i] = slices.Clone(past[i])
+		change(past[i])
+		n.history[sector] = past
 	}
 }
 

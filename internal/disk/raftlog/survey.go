@@ -1,0 +1,205 @@
+package raftlog
+
+import (
+	"crypto/subtle"
+	"slices"
+)
+
+// A sectorState says what Open has found in a sector.
+type sectorState uint8
+
+const (
+	damagedSector sectorState = iota
+	oldSector                 // Filler, or from before the file was recycled.
+	newSector                 // Written for this segment.
+)
+
+type surveyed struct {
+	stamp
+	state   sectorState
+	rebuilt bool
+}
+
+func (s surveyed) usable() bool { return s.state == newSector || s.rebuilt }
+
+// A survey is what the stamps say of one segment in format 3.
+type survey struct {
+	*segment
+	stamper stamper
+	raw     []byte     // The file.
+	bodies  []byte     // Those of sectors.
+	sectors []surveyed // All but the parity.
+	parity  [paritySectors]surveyed
+}
+
+// appendBodies appends the bodies of a whole file's sectors to b, without the parity.
+func appendBodies(b, raw []byte) []byte {
+	for place := range len(raw) / sectorBytes {
+		if !isParity(place) {
+			b = append(b, raw[place*sectorBytes:][:bodyBytes]...)
+		}
+	}
+	return b
+}
+
+func newSurvey(s *segment, stamper stamper, raw, bodies []byte) *survey {
+	v := &survey{segment: s, stamper: stamper, raw: raw, bodies: bodies, sectors: make([]surveyed, 0, len(raw)/sectorBytes)}
+	for place := range len(raw) / sectorBytes {
+		var found surveyed
+		if st, sound := stamper.read(raw[place*sectorBytes:], place); sound && st.start >= s.start {
+			found = surveyed{stamp: st, state: newSector}
+		} else if sound {
+			found.state = oldSector
+		}
+		if isParity(place) {
+			v.parity[place-pageSectors] = found
+		} else {
+			v.sectors = append(v.sectors, found)
+		}
+	}
+	return v
+}
+
+func (v *survey) body(i int) []byte { return v.bodies[i*bodyBytes:][:bodyBytes] }
+
+// reach returns how many of the segment's sectors a sector of parity is of.
+func (v *survey) reach(p surveyed) int {
+	if p.state != newSector {
+		return 0
+	}
+	return sectorsFor(p.start-v.start) + p.sectors
+}
+
+// rebuild puts right each body that is the only one missing from a sector of parity. Each of those says
+// for itself how far it reaches, so a page of parity that is torn still serves.
+func (v *survey) rebuild() {
+	for n := range 2 * paritySectors { // What one page rebuilds may be what the other lacked.
+		p := n % paritySectors
+		reach := v.reach(v.parity[p])
+		if reach > len(v.sectors) {
+			continue
+		}
+		var missing []int
+		for i := p % pageSectors; i < reach; i += pageSectors {
+			if !v.sectors[i].usable() {
+				missing = append(missing, i)
+			}
+		}
+		if len(missing) != 1 {
+			continue
+		}
+		body := v.body(missing[0])
+		copy(body, v.raw[(pageSectors+p)*sectorBytes:])
+		for i := p % pageSectors; i < reach; i += pageSectors {
+			if i != missing[0] {
+				subtle.XORBytes(body, body, v.body(i))
+			}
+		}
+		v.sectors[missing[0]].rebuilt = true
+	}
+}
+
+// neverSynced reports whether there is proof that no sync of a frame at that position has returned:
+// a sector that it would have written is still as it was before. Damage proves nothing.
+func (v *survey) neverSynced(at Position) bool {
+	first, count := sectorsFor(at-v.start), 1
+	for _, s := range slices.Concat(v.parity[:], v.sectors[min(first, len(v.sectors)):]) {
+		if s.start > at {
+			return false // A frame is written only once the one before it is synced.
+		} else if s.start == at {
+			count = max(count, s.sectors)
+		}
+	}
+	own := v.sectors[min(first, len(v.sectors)):min(first+count, len(v.sectors))]
+	behind := func(p surveyed) bool { return p.state != damagedSector && v.reach(p) <= first }
+	return slices.ContainsFunc(own, func(s surveyed) bool { return s.state == oldSector }) ||
+		slices.ContainsFunc(v.parity[:pageSectors], behind) && slices.ContainsFunc(v.parity[pageSectors:], behind)
+}
+
+// foundDamage reports whether the segment, whose last frame is given, has anything wrong that no power cut explains.
+func (v *survey) foundDamage(last frame) bool {
+	isDamaged := func(s surveyed) bool { return s.state == damagedSector }
+	return slices.ContainsFunc(v.parity[:], isDamaged) || slices.ContainsFunc(v.sectors[:sectorsFor(last.end()-v.start)], isDamaged) ||
+		slices.ContainsFunc(v.sectors[:sectorsFor(last.start-v.start)], func(s surveyed) bool { return s.state == oldSector })
+}
+
+// A repair is what Open must write to one segment.
+type repair struct {
+	*segment
+	writes []write
+}
+
+// pages returns each page that has a wanted sector, as it should be if the frames take so many. Only a whole page can be written over a bad sector.
+func (v *survey) pages(used int, wanted func(i int) bool) repair {
+	r := repair{segment: v.segment}
+	for i := 0; i < len(v.sectors); i++ {
+		if !wanted(i) {
+			continue
+		}
+		first, page := i-i%pageSectors, make([]byte, pageBytes)
+		for n := range pageSectors {
+			i = first + n
+			switch sector := page[n*sectorBytes:]; {
+			case i >= used:
+				v.stamper.put(sector, placeOf(i), nil, stamp{})
+			case v.sectors[i].state == newSector:
+				v.stamper.put(sector, placeOf(i), v.body(i), v.sectors[i].stamp)
+			default:
+				v.stamper.put(sector, placeOf(i), v.body(i), stamp{start: v.start}) // It is new, and says nothing of any frame.
+			}
+		}
+		r.writes = append(r.writes, write{page, int64(placeOf(first)) * sectorBytes})
+	}
+	return r
+}
+
+// closeSurvey follows the replay of a segment in format 3, and notes what must be written to it. last has no bytes if the segment is empty.
+func (r *recovery) closeSurvey(last frame, isHead bool) {
+	v := r.survey
+	last.start = max(last.start, v.start)
+	lastFrom, used := sectorsFor(last.start-v.start), sectorsFor(last.end()-v.start)
+	if v.foundDamage(last) {
+		r.markDamaged(v.segment)
+	}
+	for i := range used {
+		v.segment.parity.add(v.body(i), int64(i)*sectorBytes)
+	}
+	r.rebuilt = append(r.rebuilt, v.pages(used, func(i int) bool { return v.sectors[i].rebuilt && i < used }))
+
+	// The last frame may be only in the page cache, and after a failed sync not even dirty there, so it is written again.
+	// What a torn frame has left must go: it could pass for the sectors that a second torn write in the same place lacks.
+	end := v.pages(used, func(i int) bool {
+		return lastFrom <= i && i <= used || isHead && i > used && v.sectors[i].state != oldSector
+	})
+	for turn := range 2 {
+		end.writes = append(end.writes, v.stamper.parityPage(make([]byte, pageBytes), turn, &v.segment.parity, last.stamp()))
+	}
+	if used > 0 {
+		r.ends = nil // This segment proves that those before it were synced.
+	}
+	r.ends = append(r.ends, end)
+}
+
+func saveRepairs(repairs []repair) error {
+	for _, r := range repairs {
+		if len(r.writes) == 0 {
+			continue
+		}
+		if err := writeAll(r, r.writes); r.damaged && isDamage(err) {
+			return errNotReplaced(r.number.name(), err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardUnfilled keeps a file from becoming a spare if a crash has interrupted its filling.
+func (r *recovery) discardUnfilled() {
+	first := make([]byte, leastFileBytes)
+	for i, f := range r.unused {
+		if f.number.stamped() {
+			r.unused[i].discard = f.size%pageBytes != 0 || readAt(f, first, 0) != nil || !r.salt.stamper(f.number).allSound(first, 0)
+		}
+	}
+}

@@ -1,0 +1,30 @@
+# One sync for a batch
+
+## The problem
+During moves, the log's disk took 47% of the median write. A batch was two syncs, one after the other: the frame, and then the mark, which proved that the frame had been synced and held the parity.
+Without that proof, [rot in the last frame passed for a torn write](../bugs/last-batch-rots.md). That holds only while a sector that was never written looks like a damaged one.
+
+## The design
+Format 3, behind `LogSectors`. A sector ends with 16 bytes: its frame's position and count of sectors, and a checksum salted with the file and the place. Files are filled with such sectors before use.
+
+| The frame at the end has | Open |
+|---|---|
+| At most one missing sector in each column, and its parity | Rebuilds it. Keeping a frame that was never acknowledged is harmless |
+| Else any validly old sector, or parity that does not reach it | Cuts it off, and writes filler over its remains |
+| Else a damaged sector | Reports a lost entry or damage, as before |
+
+**What is given up:** a disk that confirms a sync, and later returns the exact former content of the last batch's sectors, looks torn. One such page is rebuilt, and any later batch or probe exposes more.
+
+## Where it departs from [what was agreed](formats-of-0.3.md)
+| Agreed | Built | Why |
+|---|---|---|
+| A frame starts on a fresh page, and ends with a page of parity | It starts in a fresh sector, and the same sync writes one of the segment's two pages of parity | A write of 100 bytes would have taken 8 KB of log, and takes 512. As many bytes of parity are written. It costs one more request to the disk before the flush |
+| A stamp of 10 bytes, with a frame's number | 16, with its position | No number needs to be kept from reuse, and a frame may have over 32 MB |
+| A growing file keeps the mark's sync | It syncs filler first, for up to 128 KB more than it needs | Open has one rule, and the next frames need one sync |
+| The mark ten times a second | When a segment is freed, and once when the log falls idle | Nothing else depends on it |
+
+The parity is a file's second and third pages, so that a file of either format begins with a frame's header. The file's number tells its format, so no damage hides that. A new log begins in format 2, and changes after three batches.
+
+## What failed
+An idle node writes a probe each second, and at first each took a sector where it had taken 32 bytes. The simulator's small logs then freed a segment every few seconds, and many scripts never settled.
+A probe writes only the parity, so an idle log does not grow at all. Charging the retention for every frame's padding also made relocation feed itself, so frames that only relocate are free.
