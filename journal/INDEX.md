@@ -53,6 +53,7 @@ Written by `go run ./tools/journal`.
 - [A node has one budget for trouble, and its calls share lasting connections](decisions/one-budget-for-trouble.md)
 - [The Redis port gives all libraries one final error](decisions/one-final-error.md)
 - [Run beside one release, and refuse every other build](decisions/one-release-back.md)
+- [One sync for a batch](decisions/one-sync.md)
 - [Overload](decisions/overload.md)
 - [The pace of moves](decisions/pacing.md)
 - [Links that pause](decisions/paused-links.md)
@@ -474,6 +475,7 @@ Written by `go run ./tools/journal`.
 - [Of two `restore --dismiss` at once, one blamed another restore](bugs/two-dismissals-blame-a-restore.md)
 - [Two full disks kept a leader whose appends were lost](bugs/two-full-disks-keep-a-mute-leader.md)
 - [Two histories failed the check of linearizability, and were lost](bugs/two-histories-were-not-cleared.md)
+- [Two senders each had a snapshot stopped](bugs/two-senders-stop-two-snapshots.md)
 - [Unfinished TLS messages take a node past its memory](bugs/unfinished-tls-messages.md)
 - [A store that was set aside did not count as damage, if its identity could not be read](bugs/unidentified-store-is-no-damage.md)
 - [Copies of a directory that never joined wait for ever](bugs/unjoined-clones-wait.md)
