@@ -6,25 +6,35 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
 	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
+// pinVersion returns an iterator of r, and the version of the store's files that it reads. Pebble takes a version
+// apart once it is replaced. Only an iterator holds one, and it does not say which. Nor does Pebble export the type.
+func pinVersion[V comparable](current func() V, r pebble.Reader, bounds *pebble.IterOptions) (V, *pebble.Iterator, error) {
+	for {
+		version := current()
+		it, err := r.NewIter(bounds)
+		if err != nil || current() == version {
+			return version, it, err
+		}
+		if err := it.Close(); err != nil {
+			return version, nil, err
+		}
+	}
+}
+
+func blobName(number uint64) string { return fmt.Sprintf("%06d.blob", number) }
+
 // liveFiles returns the files in the order of their numbers. A large storage has millions of
 // references to blob files, so their users are listed only for a salvage.
 func (db *DB) liveFiles() ([]dbfiles.File, error) {
-	// Pebble takes a version apart once it is replaced. Only an iterator holds one, and
-	// it does not say which.
-	version := db.pebble.DebugCurrentVersion()
-	hold, err := db.pebble.NewIter(nil)
+	version, hold, err := pinVersion(db.pebble.DebugCurrentVersion, db.pebble, nil)
 	if err != nil {
 		return nil, err
-	}
-	if db.pebble.DebugCurrentVersion() != version {
-		if err := hold.Close(); err != nil {
-			return nil, err
-		}
-		return db.liveFiles()
 	}
 	files, blobUsers := map[uint64]dbfiles.File{}, map[uint64][]interval.Interval{}
 	for _, level := range version.Levels {
@@ -46,7 +56,7 @@ func (db *DB) liveFiles() ([]dbfiles.File, error) {
 	for blob := range version.BlobFiles.All() {
 		number := blob.Physical.FileNum
 		files[uint64(number)] = dbfiles.File{
-			Name: fmt.Sprintf("%v.blob", number), Number: uint64(number), Size: int64(blob.Physical.Size),
+			Name: blobName(uint64(number)), Number: uint64(number), Size: int64(blob.Physical.Size),
 			BlobID: uint64(blob.FileID), Users: blobUsers[uint64(blob.FileID)],
 		}
 	}

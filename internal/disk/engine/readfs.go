@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
+	"github.com/drover-kv/drover/internal/disk/engine/readahead"
 )
 
 // This file decides what a failed read means, before Pebble sees it:
@@ -58,8 +59,8 @@ func (fs *carefulFS) Stat(name string) (vfs.FileInfo, error) {
 	return info, fs.checkReadable(name, err)
 }
 
-// openForReading is Open without the search for damage that Pebble would overlook.
-func (fs *carefulFS) openForReading(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+// openForReading is Open without the search for damage that Pebble would overlook. It reads ahead unless ahead is nil.
+func (fs *carefulFS) openForReading(name string, ahead *readahead.Pool, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := dbfiles.Insist(fs.db.inspector, func() (vfs.File, error) { return fs.FS.Open(name, opts...) })
 	if err != nil {
 		return nil, fs.checkReadable(name, err)
@@ -71,8 +72,8 @@ func (fs *carefulFS) openForReading(name string, opts ...vfs.OpenOption) (vfs.Fi
 		return nil, fs.checkReadable(name, err)
 	}
 	file = meteredFile{file, fs.db}
-	if dbfiles.IsTable(name) || dbfiles.IsBlob(name) {
-		file = fs.db.readahead.Wrap(file, info.Size())
+	if ahead != nil && (dbfiles.IsTable(name) || dbfiles.IsBlob(name)) {
+		file = ahead.Wrap(file, info.Size())
 	}
 	return &readFile{file, name, info, fs}, nil
 }

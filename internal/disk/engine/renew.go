@@ -71,7 +71,7 @@ func (db *DB) compactAfter(first string) error {
 	// Unlike a write, an ingestion needs no flush. No other stage has space 0.
 	s := &stage{db: db}
 	defer s.Abort()
-	if err := s.startTable(); err != nil {
+	if err := s.startTable(0); err != nil {
 		return err
 	}
 	s.err = s.table.Delete(key)

@@ -8,9 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// separatedBytes is the size from which a value is kept in a file of values, and not beside its key.
+const separatedBytes = 256
+
 // maxValueFiles returns how many files of values a table may refer to. A compaction that would
 // pass it copies the values into new files, which is most of what a large store writes. But
-// each of those files needs a buffer in every compaction and snapshot that reads the table.
+// each of those files needs a buffer in every compaction that reads the table, and a read in each window of a snapshot.
 func (o Options) maxValueFiles() int {
 	if o.readaheadBytes() < 64<<20 {
 		return 100
@@ -61,7 +64,7 @@ func mostlyStaged(info pebble.CompactionInfo) bool {
 func (db *DB) valueSeparationPolicy() pebble.ValueSeparationPolicy {
 	policy := pebble.ValueSeparationPolicy{
 		Enabled:               true,
-		MinimumSize:           256,
+		MinimumSize:           separatedBytes,
 		MaxBlobReferenceDepth: db.opts.maxValueFiles(),
 		RewriteMinimumAge:     blobRewriteAge,
 		TargetGarbageRatio:    math.Float64frombits(db.reclaimer.deadShare.Load()),

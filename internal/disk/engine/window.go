@@ -4,124 +4,180 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/disk/engine/blocks"
 )
 
 const (
-	// viewWindowBytes is how much of a long view is gathered at a time. A window must reach into
-	// many files of values, for each is read by only one of its windowReaders.
-	viewWindowBytes = 4 << 20
-	windowReaders   = 8
+	// windowBytes is how much of a view is gathered at a time. The values of aged keys lie in hundreds of
+	// files, and each costs a read for every window. One that needs no file ends at shortWindowBytes.
+	windowBytes      = 8 << 20
+	shortWindowBytes = 256 << 10
+
+	// A window is filled by one goroutine, and so takes one core. Whenever a read has taken
+	// diskWait, which one from memory does not, another joins in, up to windowReaders.
+	diskWait      = 500 * time.Microsecond
+	windowReaders = 8
 )
 
-// A window holds consecutive pairs of a view. Their keys are gathered first, and the separated
-// values afterwards, from several files at once. In the order of the keys each read of the disk
-// would wait for the one before. See journal/decisions/deep.md.
+var (
+	windows     = sync.Pool{New: func() any { return new(window) }}
+	extentFiles = sync.Pool{New: func() any { return new(blocks.File) }}
+)
+
+// A window holds consecutive pairs of a view. Their keys are gathered first, and the separated values
+// afterwards, file by file and in extents. Pebble would read one block at a time, in the order of the keys,
+// and put each into the cache that holds the clients' keys. See journal/decisions/cheap-snapshots.md.
 type window struct {
-	bytes  []byte
-	pairs  []windowPair
-	unread map[uint64][]windowPair // The pairs whose values are missing, by the file that has them.
+	bytes []byte
+	pairs []windowPair
+	files map[uint64]*valueFile // By their numbers on the disk. They stay for as long as each window needs them.
 }
 
 // A windowPair says where in a window's bytes a pair's key and value begin, and where the value ends.
 type windowPair struct{ key, value, end int }
 
-// scanWindows is the rest of a Scan, from lower. It holds no iterator while it visits.
-func (v *view) scanWindows(lower, upper []byte, visit func(key, value []byte) bool) (err error) {
-	w := window{unread: map[uint64][]windowPair{}}
-	for lower != nil {
-		bounds := &pebble.IterOptions{LowerBound: lower, UpperBound: upper}
-		lower, err = v.gather(&w, bounds)
-		if err == nil {
-			err = cmp.Or(v.fill(&w, bounds), v.db.Err())
-		}
+// A valueFile is a file of values, and what a window lacks of it.
+type valueFile struct {
+	path   string
+	size   int64
+	index  *blocks.ValueIndex
+	unread []blocks.Value
+}
+
+// load puts the first pairs within bounds into w. It returns the key at which to go on, or nil at the end.
+// The iterator keeps the files from being deleted, and so stays open until they have been read.
+func (v *view) load(w *window, bounds *pebble.IterOptions) (next []byte, err error) {
+	version, it, err := pinVersion(v.db.pebble.DebugCurrentVersion, v.snapshot, bounds)
+	if err != nil {
+		return nil, err
+	}
+	w.bytes, w.pairs = w.bytes[:0], w.pairs[:0]
+	limit := shortWindowBytes
+	for it.First(); it.Valid() && len(w.bytes) < limit; it.Next() {
+		p, complete, err := v.gather(w, it)
 		if err != nil {
-			return err
+			return nil, closeIter(it, err)
+		} else if complete {
+			continue
 		}
-		for _, p := range w.pairs {
-			if !visit(w.bytes[p.key+prefixBytes:p.value], w.bytes[p.value:p.end]) {
-				return nil
-			}
+		lazy := it.LazyValue()
+		stored, live := version.BlobFiles.LookupPhysical(lazy.Fetcher.BlobFileID)
+		if !live {
+			return nil, closeIter(it, fmt.Errorf("%w: the value of key %q is in no file", pebble.ErrCorruption, it.Key()))
 		}
+		f := w.files[uint64(stored.FileNum)]
+		if f == nil {
+			f = &valueFile{path: v.db.fs.PathJoin(v.db.dir, blobName(uint64(stored.FileNum))), size: int64(stored.Size)}
+			w.files[uint64(stored.FileNum)] = f
+		}
+		f.unread = append(f.unread, blocks.Value{Handle: blob.DecodeHandleSuffix(lazy.ValueOrHandle), Start: p.value, End: p.end})
+		limit = windowBytes
+	}
+	if it.Valid() {
+		next = bytes.Clone(it.Key())
+	}
+	maps.DeleteFunc(w.files, func(_ uint64, f *valueFile) bool { return len(f.unread) == 0 })
+	return next, cmp.Or(closeIter(it, w.fill(v.db)), v.db.Err())
+}
+
+// gather adds the pair at which it stands to w. For a value that is in a file of values, and not in the row cache, it only leaves room.
+func (v *view) gather(w *window, it *pebble.Iterator) (p windowPair, complete bool, err error) {
+	p.key = len(w.bytes)
+	w.bytes = append(w.bytes, it.Key()[prefixBytes:]...)
+	lazy := it.LazyValue()
+	p.value, p.end = len(w.bytes), len(w.bytes)+lazy.Len()
+	w.bytes, w.pairs = slices.Grow(w.bytes, lazy.Len())[:p.end], append(w.pairs, p)
+	room := w.bytes[p.value:p.end:p.end]
+	var value []byte
+	switch {
+	case !inValueFile(lazy):
+		value, err = it.ValueAndErr()
+		complete = true
+	case v.cached:
+		value, complete = v.db.storedRow(it, v.asOf, new(room))
+	}
+	if complete {
+		copy(room, value)
+	}
+	return p, complete, err
+}
+
+// inValueFile is false too for an older value of a key, which its table may keep in a block apart.
+func inValueFile(lazy pebble.LazyValue) bool {
+	if lazy.Fetcher == nil {
+		return false
+	}
+	_, separated := lazy.Fetcher.Fetcher.(*blob.ValueFetcher)
+	return separated
+}
+
+// A filling is the reading of one window's files.
+type filling struct {
+	db      *DB
+	into    []byte
+	files   chan *valueFile
+	started atomic.Int32
+	helpers sync.WaitGroup
+	failure atomic.Pointer[error]
+}
+
+// fill fetches the values that w lacks.
+func (w *window) fill(db *DB) error {
+	fill := &filling{db: db, into: w.bytes, files: make(chan *valueFile, len(w.files))}
+	for _, f := range w.files {
+		fill.files <- f
+	}
+	close(fill.files)
+	fill.work()
+	fill.helpers.Wait()
+	if err := fill.failure.Load(); err != nil {
+		return *err
 	}
 	return nil
 }
 
-// gather puts the first pairs within bounds into w, and leaves room for the values that must
-// be fetched. It returns the key at which to go on, or nil at the end.
-func (v *view) gather(w *window, bounds *pebble.IterOptions) (next []byte, err error) {
-	w.bytes, w.pairs = w.bytes[:0], w.pairs[:0]
-	clear(w.unread)
-	it, err := v.snapshot.NewIter(bounds)
-	if err != nil {
-		return nil, err
-	}
-	var buf []byte
-	for it.First(); it.Valid(); it.Next() {
-		if len(w.bytes) >= viewWindowBytes {
-			next = bytes.Clone(it.Key())
-			break
+// work reads files until none is left. Each is open only meanwhile, so that views use few descriptors.
+func (fill *filling) work() {
+	reader := extentFiles.Get().(*blocks.File)
+	defer func() { extentFiles.Put(reader.Reset(nil, 0)) }()
+	for f := range fill.files {
+		if fill.failure.Load() != nil {
+			return
 		}
-		p := windowPair{key: len(w.bytes), value: len(w.bytes) + len(it.Key())}
-		value, atHand := v.valueAtHand(it, &buf)
-		w.bytes = append(append(w.bytes, it.Key()...), value...)
-		p.end = len(w.bytes)
-		if !atHand {
-			lazy := it.LazyValue()
-			p.end += lazy.Len()
-			w.bytes = slices.Grow(w.bytes, lazy.Len())[:p.end]
-			file := uint64(lazy.Fetcher.BlobFileID)
-			w.unread[file] = append(w.unread[file], p)
-		}
-		w.pairs = append(w.pairs, p)
-	}
-	return next, it.Close()
-}
-
-// fill fetches the values that w lacks. Each file is read in ascending order, as readahead needs.
-func (v *view) fill(w *window, bounds *pebble.IterOptions) error {
-	files := make(chan []windowPair, len(w.unread))
-	for _, pairs := range w.unread {
-		files <- pairs
-	}
-	close(files)
-	var readers sync.WaitGroup
-	errs := make([]error, min(len(files), windowReaders))
-	for i := range errs {
-		readers.Go(func() { errs[i] = v.fetch(w, bounds, files) })
-	}
-	readers.Wait()
-	return cmp.Or(errs...)
-}
-
-// fetch finds each value by its key, so it does not matter if a compaction has moved it meanwhile.
-func (v *view) fetch(w *window, bounds *pebble.IterOptions, files <-chan []windowPair) error {
-	it, err := v.snapshot.NewIter(bounds)
-	if err != nil {
-		return err
-	}
-	for pairs := range files {
-		for _, p := range pairs {
-			key := w.bytes[p.key:p.value]
-			if !it.SeekGE(key) || !bytes.Equal(it.Key(), key) {
-				return cmp.Or(it.Close(), viewChanged(key))
-			}
-			value, err := it.ValueAndErr()
-			if err == nil && len(value) != p.end-p.value {
-				err = viewChanged(key)
-			}
-			if err != nil {
-				return closeIter(it, err)
-			}
-			copy(w.bytes[p.value:p.end], value)
+		if err := fill.db.fs.vet(f.path, func(file vfs.File) error { return fill.read(f, reader.Reset(file, f.size)) }); err != nil {
+			fill.failure.CompareAndSwap(nil, new(err))
 		}
 	}
-	return it.Close()
 }
 
-func viewChanged(key []byte) error {
-	return fmt.Errorf("%w: two reads of one snapshot disagree about key %q", pebble.ErrCorruption, key)
+func (fill *filling) read(f *valueFile, file *blocks.File) (err error) {
+	if f.index == nil {
+		f.index, err = file.ValueIndex()
+	}
+	for rest, n := f.unread, 0; len(rest) > 0 && err == nil; rest = rest[n:] {
+		began := time.Now()
+		n, err = file.Fetch(f.index, rest, fill.into)
+		if time.Since(began) >= diskWait && len(fill.files) > 0 {
+			fill.recruit()
+		}
+	}
+	f.unread = f.unread[:0]
+	return err
+}
+
+func (fill *filling) recruit() {
+	helpers := fill.started.Add(1)
+	if helpers < windowReaders {
+		fill.helpers.Go(fill.work)
+	}
 }

@@ -127,7 +127,7 @@ func TestALongViewShowsNothingOfAWindowThatItCouldNotRead(t *testing.T) {
 	}
 }
 
-// BenchmarkColdView reads 64 MB from 200 files of values. Give it -benchtime 1x, as a second pass finds them cached.
+// BenchmarkColdView reads 64 MB from 200 files of values.
 func BenchmarkColdView(b *testing.B) {
 	for _, delay := range []time.Duration{0, time.Millisecond} {
 		for _, run := range []int{1, 60} {
@@ -146,4 +146,54 @@ func BenchmarkColdView(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestAViewReportsABadBlockOfValuesAsDamageToItsFile(t *testing.T) {
+	for part, offset := range map[string]func(int) int{
+		"first block": func(int) int { return 100 },
+		"later block": func(size int) int { return size / 2 },
+		"index":       func(size int) int { return size - 50 },
+		"footer":      func(size int) int { return size - 20 },
+	} {
+		fs := separated(t)
+		flip(t, fs, ".blob", offset)
+		err := stoppedBy(t, fs, func(db *engine.DB) error {
+			view := db.View(1, Everything)
+			defer view.Close()
+			return view.Scan(func(key, _ []byte) bool {
+				t.Errorf("%s: the view shows %s", part, key)
+				return false
+			})
+		})
+		if !engine.IsDamaged(err) || !strings.Contains(err.Error(), ".blob is damaged") {
+			t.Errorf("%s: got %v", part, err)
+		}
+	}
+}
+
+func TestFetchAgreesWithPebble(t *testing.T) {
+	const keys = 3000
+	db, _ := openScattered(t, keys, 5, 3)
+	compare := func(what string, view engine.View, want string) {
+		defer view.Close()
+		Expect(t, what+" is what Pebble reads", Collect(t, view.Scan) == want, true)
+	}
+	scan := func() string { return Scan(t, db, scatteredHome.Space, Everything) }
+	older, before := db.View(scatteredHome.Space, Everything), scan()
+	for k := range keys {
+		if k%3 == 0 || k/200%2 == 0 { // This leaves gaps both within blocks and of many blocks.
+			Write(db, scatteredHome, fmt.Sprintf("k%07d=", k))
+		}
+	}
+	Write(db, scatteredHome, "large="+strings.Repeat("x", 300<<10))
+	Must(t, db.FlushNow())
+	Must(t, db.CompactNow())
+	compare("a view of overwritten values", older, before)
+
+	Must(t, db.CatchUp())
+	Write(db, scatteredHome, "a=", "z=")
+	Must(t, db.FlushNow())
+	Must(t, db.CompactNow())
+	Eventually(t, "a file of values is rewritten", func() bool { return !strings.HasSuffix(db.Shape(), "rewrites 0") })
+	compare("a view of rewritten files", db.View(scatteredHome.Space, Everything), scan())
 }
