@@ -54,6 +54,7 @@ type Mover struct {
 	progress
 	copies    []copying
 	departure departure
+	tooSlow   []ranges.NodeID // Their learners followed the log, and were given up.
 }
 
 // progress is how far one move has come.
@@ -66,11 +67,12 @@ type progress struct {
 	snapshotErr     error // Why the last one failed.
 }
 
-// A copying is how snapshots to one follower have gone.
+// A copying is how snapshots to one follower have gone, and how it follows the log.
 type copying struct {
 	to         ranges.ReplicaID
 	snapshotAt ranges.Index // The position of the snapshot that is being sent to it, or zero.
 	outrun     bool         // Its last snapshot was too slow for the range's writes, or for its majority.
+	laps       laps
 }
 
 // NewMover returns that of a leader which has just been elected. maxPinned replaces the usual bound on the log
@@ -142,10 +144,12 @@ func (m *Mover) awaitLearner() (_ ranges.Step, reason string) {
 	d, now := m.State.Desc, m.Now()
 	f := m.Follower(d.Move.Target)
 	advanced := m.noteLearner(now, min(f.Match, f.Applied), m.Lag(f))
-	caughtUp := m.CaughtUp(f) && (f.Applied >= m.Log.Truncated() || mutant.On("unapplied-learner-promoted"))
-	// A repair settles for a learner that follows the log without gaining. As a voter it
-	// lets the range survive another failure, and as a learner it does not.
-	goodEnough := advanced && now.Sub(m.progressAt) >= slowAfter && m.repairing()
+	m.timeFollowers(now)
+	caughtUp := m.keepsUp(f) && (f.Applied >= m.Log.Truncated() || mutant.On("unapplied-learner-promoted"))
+	// A repair settles for a learner that follows the log without gaining. As a voter it lets the range survive another
+	// failure, and as a learner it does not. So does a drain that comes back to the node, as it does when no other is left.
+	lastResort := d.Move.Priority >= ranges.Drain && slices.Contains(m.tooSlow, f.Peer.Node)
+	goodEnough := advanced && now.Sub(m.progressAt) >= slowAfter && (m.repairing() || lastResort)
 	var stuck string
 	switch {
 	case !f.Peer.Live():
@@ -158,7 +162,7 @@ func (m *Mover) awaitLearner() (_ ranges.Step, reason string) {
 		stuck = "waiting for a snapshot"
 	case !caughtUp && !goodEnough:
 		stuck = fmt.Sprintf("%v does not keep up with the range's writes", f.Peer.Node)
-	case !d.After(ranges.EnterJoint).Quorum(m.Dependable):
+	case !d.After(ranges.EnterJoint).Quorum(m.dependable):
 		stuck = "the new voters would have no healthy majority"
 	case d.Move.Source == m.Self && d.Move.Priority < ranges.Drain && m.health.AwaitsVerdict():
 		// Under a series of such moves, a slow voter would get no entries from any leader.
@@ -175,6 +179,9 @@ func (m *Mover) awaitLearner() (_ ranges.Step, reason string) {
 	case outrun && (d.Move.Priority < ranges.Drain || mutant.On("outrun-repair-abandoned")):
 		return ranges.Abandon, "the range is written faster than it can be copied"
 	case lost && m.Due(m.progressAt.Add(lostTargetAfter)), m.Due(m.progressAt.Add(stuckAfter)):
+		if !lost && m.applied != 0 && !slices.Contains(m.tooSlow, f.Peer.Node) {
+			m.tooSlow = append(m.tooSlow, f.Peer.Node)
+		}
 		return ranges.Abandon, "no progress: " + stuck
 	case m.Due(m.progressAt.Add(slowAfter)):
 		m.stuck = stuck
@@ -201,7 +208,7 @@ func (m *Mover) noteLearner(now clock.Time, applied ranges.Index, lag int64) (ad
 func (m *Mover) repairing() bool {
 	d := m.State.Desc
 	source, replaces := d.Replica(d.Move.Source)
-	return d.Move.Priority == ranges.Repair && !(replaces && m.Dependable(source))
+	return d.Move.Priority == ranges.Repair && !(replaces && m.dependable(source))
 }
 
 // pinsTooMuch reports whether the log after index is more than one replica may have kept for it.

@@ -84,9 +84,3 @@ func (l *Leader) Lag(f *Follower) int64 {
 func (l *Leader) CaughtUp(f *Follower) bool {
 	return f.Match >= l.Log.Truncated() && l.Lag(f) <= caughtUpBytes
 }
-
-// Dependable reports whether the range could count on a replica for its next write.
-func (l *Leader) Dependable(other ranges.Replica) bool {
-	f := l.Follower(other.ID)
-	return f == nil || (f.Peer.Fit() && f.Epoch == f.Peer.Epoch() && l.CaughtUp(f))
-}
