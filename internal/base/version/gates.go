@@ -18,6 +18,9 @@ const (
 	// ClosedRanges is wire.SetGate, wire.ForRestore, and the record of a statemachine.Access.
 	ClosedRanges = V0_3
 
+	// WideSnapshots has a snapshot's receiver grant more than eight chunks ahead, and its offer say how fast the range is written.
+	WideSnapshots = V0_3
+
 	// ControlStreams is HTTP/2 on the control lane, between any two nodes whose programs are of this version.
 	ControlStreams = V0_3
 )

@@ -24,7 +24,11 @@ const maxRecordBytes = 256 << 20
 
 // appendOffer sends the sender's load in thousandths.
 func appendOffer(b []byte, o wire.Offer, load float64) []byte {
-	return codec.AppendUint(o.Append(b), uint16(min(load*1000, math.MaxUint16)))
+	b = codec.AppendUint(o.Append(b), uint16(min(load*1000, math.MaxUint16)))
+	if o.WriteBytesPerS != 0 {
+		b = codec.AppendUint(b, o.WriteBytesPerS)
+	}
+	return b
 }
 
 func readOffer(payload []byte) (o wire.Offer, load float64, err error) {
@@ -32,6 +36,9 @@ func readOffer(payload []byte) (o wire.Offer, load float64, err error) {
 	o = wire.ReadOffer(r)
 	o.Bytes = min(max(o.Bytes, 0), 1<<50) // An estimate may be anything; sums of them must not overflow.
 	load = float64(codec.Uint[uint16](r)) / 1000
+	if r.More() {
+		o.WriteBytesPerS = codec.Uint[uint32](r)
+	}
 	return o, load, r.Close()
 }
 

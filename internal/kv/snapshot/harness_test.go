@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
@@ -29,6 +30,7 @@ type peer struct {
 	id        ranges.NodeID
 	engine    engine.Engine
 	room      atomic.Int64
+	upgrading atomic.Bool // Its cluster has nodes of 0.2.0.
 	busySince atomic.Pointer[time.Time]
 
 	// On the loop, which is a lock.
@@ -59,6 +61,7 @@ type network struct {
 	peers   map[ranges.NodeID]*peer
 	dials   int
 	perByte time.Duration // How long a link takes to carry one.
+	delay   time.Duration // How long they are then under way.
 	tamper  func(toReceiver bool, offset int, b []byte) []byte
 	conns   []net.Conn
 }
@@ -79,12 +82,17 @@ func (n *network) cut() {
 }
 
 func (n *network) relay(from, to net.Conn, toReceiver bool) {
-	queue := make(chan []byte, 64)
+	type parcel struct {
+		bytes []byte
+		due   time.Time
+	}
+	queue := make(chan parcel, 64)
 	go func() {
 		defer to.Close()
-		for b := range queue {
-			time.Sleep(time.Duration(len(b)) * n.perByte)
-			_, _ = to.Write(b)
+		for p := range queue {
+			time.Sleep(time.Until(p.due))
+			time.Sleep(time.Duration(len(p.bytes)) * n.perByte)
+			_, _ = to.Write(p.bytes)
 		}
 	}()
 	defer close(queue)
@@ -100,7 +108,7 @@ func (n *network) relay(from, to net.Conn, toReceiver bool) {
 		}
 		offset += read
 		if len(b) > 0 {
-			queue <- b
+			queue <- parcel{b, time.Now().Add(n.delay)}
 		}
 	}
 }
@@ -153,7 +161,13 @@ func newPeer(t testing.TB, id ranges.NodeID, db engine.Engine, dial func(context
 	}
 	p.room.Store(1 << 40)
 	p.Manager = New(Config{
-		Served:    p.served,
+		Served: p.served,
+		ClusterVersion: func() version.Version {
+			if p.upgrading.Load() {
+				return version.Previous
+			}
+			return version.Binary
+		},
 		Do:        func(f func(Store)) { p.do(func() { f(p) }) },
 		NotNeeded: errNotNeeded, Engine: db, Dial: dial,
 		Room: func() ranges.Room { return ranges.Room{Free: p.room.Load()} },

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 )
@@ -41,15 +42,15 @@ func (m *Manager) withFlow(f func()) {
 
 // spend is where a stream is paced. It waits until b grants one unit, which is a chunk or the start
 // of a snapshot. It calls meanwhile every KeepAlive, and gives up if that fails.
-func (m *Manager) spend(ctx context.Context, b *flow.Budget, priority ranges.Priority, meanwhile func() error) error {
+func (m *Manager) spend(ctx context.Context, b *flow.Budget, o wire.Offer, meanwhile func() error) error {
 	var claim *flow.Claim
 	met := make(chan struct{})
-	m.withFlow(func() { claim = b.Claim(priority, func() { close(met) }) })
+	m.withFlow(func() { claim = b.Claim(o.Priority, m.flow.Patience(o), func() { close(met) }) })
 	_, err := await(ctx, met, meanwhile)
 	if err != nil {
 		m.withFlow(func() {
 			if !b.Withdraw(claim) {
-				b.Refund(priority, 1)
+				b.Refund(o.Priority, 1)
 			}
 		})
 	}
@@ -65,7 +66,7 @@ func (m *Manager) PaceIn(ctx context.Context) error { return m.paceOther(ctx, &m
 
 func (m *Manager) paceOther(ctx context.Context, b *flow.Budget) error {
 	yieldAfterChunk(ranges.Balance)
-	return cmp.Or(m.spend(ctx, b, ranges.Balance, func() error { return nil }), ctx.Err())
+	return cmp.Or(m.spend(ctx, b, wire.Offer{Priority: ranges.Balance}, func() error { return nil }), ctx.Err())
 }
 
 // yieldAfterChunk lets other threads use this core. Reading or storing a snapshot can keep a core
@@ -81,8 +82,9 @@ func yieldAfterChunk(priority ranges.Priority) {
 // updatePace passes the measurements of each pace.Period to the controller, until Close.
 func (m *Manager) updatePace() {
 	for clock.Sleep(m.ctx, clock.Aligned(pace.Period)) {
-		delays, health, served := m.meter.Take(), m.cfg.Health(), m.cfg.Served()
-		m.withFlow(func() { m.flow.EndWindow(time.Now(), delays, health, served) })
+		window, served := m.cfg.Machine(), m.cfg.Served()
+		window.Delays = m.meter.Take()
+		m.withFlow(func() { m.flow.EndWindow(time.Now(), window, served) })
 		m.closeIdle(idleTimeout)
 	}
 }

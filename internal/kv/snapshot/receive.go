@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -77,7 +78,7 @@ func (m *Manager) receive(from ranges.NodeID, l *link, payload []byte) (err erro
 	var counted bool
 	m.withFlow(func() { counted = m.flow.Counted(o) })
 	if counted {
-		if err := m.spend(m.ctx, &m.flow.Starts, o.Priority, l.sayWait); err != nil {
+		if err := m.spend(m.ctx, &m.flow.Starts, wire.Offer{Priority: o.Priority}, l.sayWait); err != nil {
 			return err
 		}
 	}
@@ -185,18 +186,23 @@ func (m *Manager) fill(stage engine.Stage, o wire.Offer, snapshot *snapshotReade
 // pace never shows as a queue in the network.
 type inflow struct {
 	*Manager
-	offer   wire.Offer
-	link    *link
-	window  chan struct{} // Holds one item for each chunk granted and not yet read.
-	rest    []byte
-	chunks  int
-	takenAt stamp // When the last chunk was read.
-	ended   bool
-	stop    func() // Ends the granting.
+	offer    wire.Offer
+	link     *link
+	credit   chan struct{} // Holds one item for each chunk that may be granted.
+	window   int           // How many chunks that is, with those that are granted and not yet read.
+	granted  atomic.Int64
+	queueing atomic.Int64 // That of the last chunk, or negative before the first.
+	rest     []byte
+	chunks   int
+	takenAt  stamp // When the last chunk was read.
+	ended    bool
+	stop     func() // Ends the granting.
 }
 
 func (m *Manager) startInflow(l *link, o wire.Offer) *inflow {
-	in := &inflow{Manager: m, offer: o, link: l, window: make(chan struct{}, windowChunks)}
+	in := &inflow{Manager: m, offer: o, link: l, credit: make(chan struct{}, flow.WidestWindow)}
+	in.queueing.Store(-1)
+	in.widen(flow.LeastWindow)
 	ctx, cancel := context.WithCancel(m.ctx)
 	paid := make(chan int)
 	go func() { paid <- in.grant(ctx) }()
@@ -209,19 +215,30 @@ func (m *Manager) startInflow(l *link, o wire.Offer) *inflow {
 	return in
 }
 
+func (in *inflow) widen(window int) {
+	for ; in.window < window; in.window++ {
+		in.credit <- struct{}{}
+	}
+}
+
 // grant returns how many chunks it has paid for.
 func (in *inflow) grant(ctx context.Context) (paid int) {
 	for {
 		select {
-		case in.window <- struct{}{}:
+		case <-in.credit:
 		case <-ctx.Done():
 			return paid
 		}
-		if in.spend(ctx, &in.flow.In, in.offer.Priority, func() error { return nil }) != nil {
+		if in.spend(ctx, &in.flow.In, in.offer, func() error { return nil }) != nil {
 			return paid
 		}
 		paid++
-		if in.link.write(kindGrant, in.link.now().bytes()) != nil {
+		in.granted.Add(1)
+		var queueing []byte
+		if d := in.queueing.Load(); d >= 0 {
+			queueing = stamp(d).bytes()
+		}
+		if in.link.write(kindGrant, in.link.now().bytes(), queueing) != nil {
 			return paid // The reader will find the connection broken too.
 		}
 	}
@@ -264,14 +281,19 @@ func (in *inflow) take(payload []byte, asked stamp) error {
 		queueing = 0 // The chunk queued for the receiver, which holds up nobody else.
 	}
 	in.meter.Observe(pace.Transit, queueing)
+	in.queueing.Store(int64(queueing))
 	in.takenAt = now
-	select {
-	case <-in.window:
-	default:
+	in.chunks++
+	if int64(in.chunks) > in.granted.Load() {
 		return unexpected(kindChunk)
 	}
+	window := flow.LeastWindow
+	if in.wide() {
+		in.withFlow(func() { window = in.flow.Window(in.link.leastTrip) })
+	}
+	in.window--
+	in.widen(window)
 	// The offer's size was only an estimate, and others write to the disk too.
-	in.chunks++
 	if in.chunks%roomCheckChunks == 0 && flow.RoomFor(in.offer, in.cfg.Room()) < 0 {
 		return flow.ErrNoRoom
 	}

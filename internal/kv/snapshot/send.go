@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
+	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 )
 
 // ErrUnwanted ends a stream that the sender's own store has given up.
@@ -100,7 +101,7 @@ func (s *sender) sendOn(l *link) error {
 	s.link = l
 	stop := context.AfterFunc(s.ctx, func() { l.conn.Close() })
 	defer stop()
-	s.heard = make(chan answer, windowChunks+2) // The accept, the grants and the answer.
+	s.heard = make(chan answer, flow.WidestWindow+2) // The accept, the grants and the answer.
 	go s.listen()
 	err := s.converse()
 	if err != nil {
@@ -136,11 +137,7 @@ func (s *sender) listen() {
 		case len(s.heard) == cap(s.heard):
 			s.err = unexpected(k)
 		case k == kindGrant:
-			var granted stamp
-			granted, _, s.err = cutStamp(payload)
-			if s.err == nil {
-				s.heard <- answer{k, granted - s.link.now()}
-			}
+			s.err = s.takeGrant(payload)
 		default:
 			s.heard <- answer{kind: k}
 			if k == kindInstalled || k == kindDeclined {
@@ -151,10 +148,26 @@ func (s *sender) listen() {
 	s.link.conn.Close()
 }
 
+func (s *sender) takeGrant(payload []byte) error {
+	granted, rest, err := cutStamp(payload)
+	if err != nil {
+		return err
+	}
+	if queueing, _, err := cutStamp(rest); err == nil {
+		s.meter.Observe(pace.TransitOut, time.Duration(queueing))
+	}
+	s.heard <- answer{kindGrant, granted - s.link.now()}
+	return nil
+}
+
 func (s *sender) converse() error {
+	offer := s.offer
+	if !s.wide() {
+		offer.WriteBytesPerS = 0
+	}
 	var load float64
 	s.withFlow(func() { load = s.flow.Load() })
-	if err := s.link.write(kindOffer, appendOffer(nil, s.offer, load)); err != nil {
+	if err := s.link.write(kindOffer, appendOffer(nil, offer, load)); err != nil {
 		return err
 	}
 	if accepted, err := s.awaitAnswer(kindAccept); !accepted {
@@ -210,7 +223,7 @@ func (s *sender) Write(p []byte) (written int, err error) {
 		} else if grant.kind != kindGrant {
 			return written, unexpected(grant.kind)
 		}
-		if err := s.spend(s.ctx, &s.flow.Out, s.offer.Priority, s.stayAlive); err != nil {
+		if err := s.spend(s.ctx, &s.flow.Out, s.offer, s.stayAlive); err != nil {
 			return written, err
 		}
 		if err := s.link.write(kindChunk, (grant.offset + s.link.now()).bytes(), chunk); err != nil {

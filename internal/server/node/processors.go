@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/cores"
+	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 )
 
 const (
@@ -63,5 +64,13 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 			interval = lookInterval
 		}
 		before = now
+	}
+}
+
+// machine returns what tells the pace of moves about this node. It must be called before there are spare processors.
+func (h *storeHost) machine() func() pace.Window {
+	usual := runtime.GOMAXPROCS(0) - 1 // Run has added one.
+	return func() pace.Window {
+		return pace.Window{Health: h.db.Health(), Cores: min(usual, cores.Usable()), Lag: h.loop.Strain().Lag}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
@@ -32,7 +33,7 @@ func (p *process) startPacing() {
 func (p *process) keepPace() {
 	p.when(pace.Period, func() {
 		p.regulate(func() {
-			p.flow.EndWindow(p.c.wallClock(), p.meter.Take(), engine.Health{Stalled: p.clogged}, p.served)
+			p.flow.EndWindow(p.c.wallClock(), pace.Window{Delays: p.meter.Take(), Health: engine.Health{Stalled: p.clogged}}, p.served)
 		})
 		p.keepPace()
 	})
@@ -52,8 +53,8 @@ func (p *process) meetClaims() {
 }
 
 // spend runs then once b grants a unit.
-func (p *process) spend(b *flow.Budget, priority ranges.Priority, then func()) {
-	p.regulate(func() { b.Claim(priority, func() { p.when(0, then) }) })
+func (p *process) spend(b *flow.Budget, o wire.Offer, then func()) {
+	p.regulate(func() { b.Claim(o.Priority, p.flow.Patience(o), func() { p.when(0, then) }) })
 }
 
 // room returns the state of the node's disk. Simulated data is too small to change it.

@@ -151,7 +151,7 @@ func (t *transfer) accept() {
 
 func (t *transfer) awaitStart() {
 	if p := t.receiver; p.flow.Counted(t.offer) {
-		p.spend(&p.flow.Starts, t.offer.Priority, t.admit)
+		p.spend(&p.flow.Starts, wire.Offer{Priority: t.offer.Priority}, t.admit)
 	} else {
 		t.admit()
 	}
@@ -205,14 +205,14 @@ func (t *transfer) open() {
 
 // pay has the receiver and then the sender allow each chunk.
 func (t *transfer) pay() {
-	from, to, priority := t.sender, t.receiver, t.offer.Priority
+	from, to := t.sender, t.receiver
 	switch {
 	case t.broken || to.dead:
 	case t.unpaid == 0:
 		t.hop(from, t.stream)
 	default:
-		to.spend(&to.flow.In, priority, func() {
-			from.spend(&from.flow.Out, priority, func() {
+		to.spend(&to.flow.In, t.offer, func() {
+			from.spend(&from.flow.Out, t.offer, func() {
 				from.charge(chunkWork)
 				to.charge(chunkWork)
 				t.unpaid--

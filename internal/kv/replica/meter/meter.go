@@ -31,6 +31,8 @@ const (
 type Meter struct {
 	since         clock.Time // When the period began. Zero while the range is idle.
 	writes        int64      // In this period. Reads are counted in Traffic.
+	bytes         int64      // Of their entries.
+	bytesPerS     uint32     // In the last period.
 	now, reported load
 
 	guessed bool // now is a guess, which the next period replaces.
@@ -61,7 +63,8 @@ func (m *Meter) endPeriod(now clock.Time, reads int64) (perS float64) {
 		m.now.writesPerS, m.now.readsPerS, m.guessed = 0, 0, false
 	}
 	m.now.writesPerS, m.now.readsPerS = smooth(m.now.writesPerS, writesPerS), smooth(m.now.readsPerS, readsPerS)
-	m.writes, m.since = 0, 0
+	m.bytesPerS = uint32(min(float64(m.bytes)/seconds, math.MaxUint32))
+	m.writes, m.bytes, m.since = 0, 0, 0
 	if m.now.writesPerS+m.now.readsPerS > 0 {
 		m.since = now
 	}
@@ -98,8 +101,13 @@ func (m *Meter) Divide(now clock.Time, parts int) {
 	}
 }
 
-// CountWrites takes those that the leader has proposed.
-func (m *Meter) CountWrites(n int) { m.writes += int64(n) }
+// CountWrites takes those that the leader has proposed, in an entry of so many bytes.
+func (m *Meter) CountWrites(n, bytes int) {
+	m.writes, m.bytes = m.writes+int64(n), m.bytes+int64(bytes)
+}
+
+// WriteBytesPerS returns how fast the range's log grows.
+func (m *Meter) WriteBytesPerS() uint32 { return m.bytesPerS }
 
 // WritesPerS returns the smoothed rate of writes, and ReadsPerS that of reads.
 func (m *Meter) WritesPerS() float64 { return m.now.writesPerS }

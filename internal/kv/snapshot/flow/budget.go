@@ -36,12 +36,17 @@ type Budget struct {
 type Claim struct {
 	virtualTime uint64
 	met         func()
+	due         time.Time // It is met by then, whatever the balance. Zero for most.
 }
 
 // Claim asks for one unit, and has met called when it may be used. A rescue is only
-// counted, and met at once: the pace guards latency, and a rescue matters more.
-func (b *Budget) Claim(priority ranges.Priority, met func()) *Claim {
+// counted, and met at once: the pace guards latency, and a rescue matters more. Any other claim waits no
+// longer than patience, unless that is zero, and is then only counted too. See Control.Patience.
+func (b *Budget) Claim(priority ranges.Priority, patience time.Duration, met func()) *Claim {
 	c := &Claim{met: met}
+	if patience > 0 {
+		c.due = b.updated.Add(patience)
+	}
 	if priority == ranges.Rescue {
 		b.spent++
 		met()
@@ -80,10 +85,11 @@ func (b *Budget) setRate(rate float64) {
 	b.rate = rate
 }
 
-// endWindow notes how much of the rate was used.
-func (b *Budget) endWindow(length time.Duration) {
-	b.use += (min(b.spent/(b.rate*length.Seconds()), 1) - b.use) / 4
-	b.spent = 0
+// endWindow notes how much of the rate was used, and returns the units a second.
+func (b *Budget) endWindow(length time.Duration) (perS float64) {
+	perS, b.spent = max(b.spent, 0)/length.Seconds(), 0
+	b.use += (min(perS/b.rate, 1) - b.use) / 4
+	return perS
 }
 
 // limiting reports whether most of the rate is in use, so that a higher one would speed moves up.
@@ -108,8 +114,21 @@ func (b *Budget) advance(now time.Time) time.Duration {
 		b.debit(1)
 		c.met()
 	}
+	wait := time.Duration(-b.balance/rate*float64(time.Second)) + time.Microsecond
+	b.claims = slices.DeleteFunc(b.claims, func(c *Claim) bool {
+		switch {
+		case c.due.IsZero():
+			return false
+		case c.due.After(now):
+			wait = min(wait, c.due.Sub(now))
+			return false
+		}
+		b.spent++
+		c.met()
+		return true
+	})
 	if len(b.claims) == 0 {
 		return 0
 	}
-	return time.Duration(-b.balance/rate*float64(time.Second)) + time.Microsecond
+	return wait
 }

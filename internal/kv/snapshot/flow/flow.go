@@ -8,19 +8,20 @@ package flow
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 )
 
 // maxQueuedOffers bounds the offers of the lowest priority that may wait for a slot.
 // Each higher priority finds room for as many again.
 const maxQueuedOffers = 1024
+
+// The bounds of Control.Window. A sender of 0.2.0 takes no more than the least.
+const LeastWindow, WidestWindow = 8, 256
 
 // The reasons for which an offer is refused.
 var (
@@ -87,7 +88,7 @@ func (c *Control) Accept(o wire.Offer, load float64, room ranges.Room, granted f
 // Counted reports whether o has to wait for Starts. A repair does not, since a range that lacks a replica
 // matters more than latency. Nor does any offer while an operator has set a rate, and expects to get it.
 func (c *Control) Counted(o wire.Offer) bool {
-	return o.Priority < ranges.Repair && !math.IsInf(c.controller.Pace().Snapshots, 1)
+	return o.Priority < ranges.Repair && !c.controller.Fixed()
 }
 
 // Start sets aside disk space for an accepted offer, or refuses it after all: the
@@ -128,15 +129,31 @@ func RoomFor(o wire.Offer, room ranges.Room) int64 {
 	return room.ForVoter(o.Priority)
 }
 
-// EndWindow sets the pace by what the node saw since the last call, which should have been
-// about a pace.Period ago. Served is the total time that clients' requests have spent in the node.
-func (c *Control) EndWindow(now time.Time, delays pace.Delays, health engine.Health, served time.Duration) {
-	length := max(now.Sub(c.windowStart), time.Millisecond)
-	c.controller.Step(pace.Window{Delays: delays, Health: health, Load: float64(served-c.served) / float64(length)})
-	c.windowStart, c.served = now, served
-	for _, b := range c.budgets() {
-		b.endWindow(length)
+// Patience returns the longest that a chunk of o may wait for a budget, or zero for no limit. No copy is paced
+// below twice its range's writes, so the log that piles up meanwhile is shorter than the range. A slower
+// pace would save nothing, since that log must be sent too. Only an operator's rate holds all the same.
+func (c *Control) Patience(o wire.Offer) time.Duration {
+	if o.WriteBytesPerS == 0 || c.controller.Fixed() {
+		return 0
 	}
+	return max(ChunkBytes*time.Second/2/time.Duration(o.WriteBytesPerS), 1)
+}
+
+// Window returns how many chunks a stream may have been granted and not yet have stored. That is what
+// the pace moves in two round trips, and a few for the receiver's disk.
+func (c *Control) Window(trip time.Duration) int {
+	return int(min(LeastWindow+2*c.In.rate*trip.Seconds(), WidestWindow))
+}
+
+// EndWindow sets the pace by what the node saw since the last call, which should have been about a pace.Period
+// ago. It fills in w's load and rates itself. Served is the total time that clients' requests have spent in the node.
+func (c *Control) EndWindow(now time.Time, w pace.Window, served time.Duration) {
+	length := max(now.Sub(c.windowStart), time.Millisecond)
+	w.Load = float64(served-c.served) / float64(length)
+	w.In, w.Out = pace.Rate(c.In.endWindow(length)*ChunkBytes), pace.Rate(c.Out.endWindow(length)*ChunkBytes)
+	c.Starts.endWindow(length)
+	c.controller.Step(w)
+	c.windowStart, c.served = now, served
 	c.applyRate()
 }
 
@@ -148,9 +165,9 @@ func (c *Control) SetRate(bytesPerS int64) {
 
 func (c *Control) applyRate() {
 	p := c.controller.Pace()
-	c.In.setRate(float64(p.Bytes) / ChunkBytes)
-	c.Out.setRate(float64(p.Bytes) / ChunkBytes)
-	if !math.IsInf(p.Snapshots, 1) { // Otherwise claims that already wait are met at the old rate.
+	c.In.setRate(float64(p.In) / ChunkBytes)
+	c.Out.setRate(float64(p.Out) / ChunkBytes)
+	if !c.controller.Fixed() { // Otherwise claims that already wait are met at the old rate.
 		c.Starts.setRate(p.Snapshots)
 	}
 }
@@ -160,7 +177,7 @@ func (c *Control) Load() float64 { return c.controller.Load() }
 
 // A Status is the state of a Control, for operators.
 type Status struct {
-	RateBytesPerS int64      // The budget in each direction.
+	RateBytesPerS int64      // The budget for receiving, or that for sending if only it is used up.
 	Limit         pace.Limit // What sets the pace. It is empty unless the pace holds snapshots up.
 
 	Receiving int
@@ -170,9 +187,12 @@ type Status struct {
 // Status returns the present state.
 func (c *Control) Status() Status {
 	p := c.controller.Pace()
-	s := Status{RateBytesPerS: int64(p.Bytes), Receiving: len(c.receiving.holders), Queued: len(c.receiving.queue)}
+	s := Status{RateBytesPerS: int64(p.In), Receiving: len(c.receiving.holders), Queued: len(c.receiving.queue)}
 	if c.In.limiting() || c.Out.limiting() || c.Starts.limiting() {
 		s.Limit = p.Limit
+	}
+	if c.Out.limiting() && !c.In.limiting() {
+		s.RateBytesPerS = int64(p.Out)
 	}
 	return s
 }

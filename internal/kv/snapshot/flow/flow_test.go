@@ -53,3 +53,14 @@ func TestTheMoreASnapshotIsNeededTheMoreOfTheDiskItMayUse(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWindowCoversARoundTripAtThePace(t *testing.T) {
+	c := New(time.Time{})
+	c.SetRate(200e6)
+	for _, trip := range []time.Duration{0, 3 * time.Millisecond, 80 * time.Millisecond} {
+		inFlight, needed := float64(c.Window(trip)*ChunkBytes), 200e6*trip.Seconds()
+		if inFlight < needed || inFlight > 2*needed+LeastWindow*ChunkBytes {
+			t.Errorf("%.0f bytes for a round trip of %v", inFlight, trip)
+		}
+	}
+}

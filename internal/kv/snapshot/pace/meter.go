@@ -17,8 +17,9 @@ const (
 type Signal int
 
 const (
-	Sync    Signal = iota // One write and sync of the Raft log.
-	Transit               // A chunk's round trip, less the shortest that its connection has had.
+	Sync       Signal = iota // One write and sync of the Raft log.
+	Transit                  // A chunk's round trip, less the shortest that its connection has had.
+	TransitOut               // The same of a chunk that this node has sent, as its receiver tells it.
 	signals
 )
 

@@ -36,7 +36,7 @@ func (p *plant) run(d time.Duration) (rate Rate, wait time.Duration) {
 	const maxQueued = 3 * mb / 2
 	windows, seconds := d/Period, Rate(Period.Seconds())
 	for range windows {
-		offered := p.queued + p.Pace().Bytes*seconds
+		offered := p.queued + p.Pace().In*seconds
 		moved := min(offered, p.spare*seconds)
 		p.queued = min(offered-moved, maxQueued)
 		queueing := time.Duration(float64(p.queued/p.spare) * float64(time.Second))
@@ -94,7 +94,7 @@ func TestANewNodeKeepsThePaceOfItsBusySenders(t *testing.T) {
 		within(t, "between offers", rate, Steady, Steady)
 	}
 	p.run(time.Minute)
-	within(t, "a minute after the last", p.Pace().Bytes, idleSpeed*Steady, idleSpeed*Steady)
+	within(t, "a minute after the last", p.Pace().In, idleSpeed*Steady, idleSpeed*Steady)
 }
 
 // Left at the steady pace, the queue would always be full.
@@ -151,7 +151,7 @@ func TestEachSignOfTroubleLeadsToTheFloor(t *testing.T) {
 		for range 8 {
 			c.Step(w)
 		}
-		if pace := c.Pace(); pace.Bytes != Floor || pace.Snapshots < 1 || pace.Limit != limit {
+		if pace := c.Pace(); pace.In != Floor || pace.Snapshots < 1 || pace.Limit != limit {
 			t.Errorf("%+v: %+v", w, pace)
 		}
 	}
@@ -164,7 +164,7 @@ func TestFixedRateYieldsOnlyToStorage(t *testing.T) {
 	within(t, "with a slow disk", p.settled(), 32*mb, 32*mb)
 	p.health.Stalled = true
 	p.run(time.Second)
-	within(t, "stalled", p.Pace().Bytes, Floor, Floor)
+	within(t, "stalled", p.Pace().In, Floor, Floor)
 	p.Fix(mb)
 	within(t, "below the floor", p.settled(), mb, mb)
 }
@@ -194,7 +194,64 @@ func TestNoWindowsTakeThePaceOutOfItsBounds(t *testing.T) {
 		w.Delays[Sync], w.Delays[Transit] = time.Duration(anyScale()), time.Duration(anyScale())
 		for range 2 * memory {
 			c.Step(w)
-			within(t, "the pace", c.Pace().Bytes, least, most)
+			within(t, "the pace", c.Pace().In, least, most)
 		}
+	}
+}
+
+// onCores moves as much as is allowed in one direction of a link. It returns the mean rate, and the share of the time with a queue.
+func onCores(c *Controller, w Window, signal Signal, link Rate, d time.Duration) (rate Rate, queueing float64) {
+	var queued Rate
+	windows, seconds := d/Period, Rate(Period.Seconds())
+	for range windows {
+		allowed, moved := c.Pace().In, &w.In
+		if signal == TransitOut {
+			allowed, moved = c.Pace().Out, &w.Out
+		}
+		*moved = min(queued/seconds+allowed, link)
+		queued = min(max(queued+(allowed-link)*seconds, 0), 3*mb/2)
+		w.Delays[signal] = 100*time.Microsecond + time.Duration(float64(queued/link)*float64(time.Second))
+		c.Step(w)
+		rate += *moved / Rate(windows)
+		if w.Delays[signal] > linkQueue {
+			queueing += 1 / float64(windows)
+		}
+	}
+	return rate, queueing
+}
+
+func TestThePaceIsAShareOfTheMachine(t *testing.T) {
+	const gigabit Rate = 115e6 // Beside the clients' traffic.
+	for name, c := range map[string]struct {
+		Window
+		link, least, most Rate
+	}{
+		"one core":          {Window{Load: busy, Cores: 1}, 10 * gigabit, Steady, Steady},
+		"four cores":        {Window{Load: busy, Cores: 4}, 10 * gigabit, 200e6, 200e6},
+		"eight cores":       {Window{Load: busy, Cores: 8}, 10 * gigabit, 400e6, 400e6},
+		"loops that lag":    {Window{Load: busy, Cores: 4, Lag: time.Second}, 10 * gigabit, Steady, Steady},
+		"a slow link":       {Window{Load: busy, Cores: 8}, gigabit, 0.8 * gigabit, 0.92 * gigabit},
+		"idle on that link": {Window{Cores: 8}, gigabit, 0.9 * gigabit, gigabit},
+	} {
+		for _, signal := range []Signal{Transit, TransitOut} {
+			var controller Controller
+			onCores(&controller, c.Window, signal, c.link, 5*time.Second)
+			rate, queueing := onCores(&controller, c.Window, signal, c.link, 5*time.Minute)
+			within(t, name, rate, c.least, c.most)
+			if c.Load > 0 && queueing > 0.04 {
+				t.Errorf("%s: the link has a queue for %.1f%% of the time", name, 100*queueing)
+			}
+		}
+	}
+}
+
+// A receiver of 0.2.0 says nothing of its chunks' waits.
+func TestThePaceRisesOnlyOnEvidence(t *testing.T) {
+	var c Controller
+	for range 100 {
+		c.Step(Window{Load: busy, Cores: 8, In: Steady / 2, Out: c.Pace().Out, Delays: Delays{Transit: time.Microsecond}})
+	}
+	if p := c.Pace(); p.In != Steady || p.Out != Steady {
+		t.Errorf("%+v", p)
 	}
 }
