@@ -17,3 +17,13 @@ dial's 1.25 s, and a resolver waits 5. A node took 4 GiB in a container of any s
 | A variable that ends in a carriage return is refused | Trim it | `DROVER_DIR` would then name another directory, and the node would come up empty |
 
 The limit of CPU is taken from the Go runtime, which has read it. It rounds up, to at least two cores.
+
+## The files for Kubernetes and Compose
+| Choice | The other way | Why not |
+|---|---|---|
+| The token in an `emptyDir` in memory | A `hostPath`, which outlasts the pod | The `restricted` and `baseline` security standards forbid it. The cost is a wait when a pod is replaced while another is down |
+| The first three pods' names as the join list | The headless service's one name | While pods are being scheduled it may list only one, and `init` would found a cluster with one copy. Compose does use one name, since `up` returns when all run |
+| One service for each node in Compose | `--scale` | Replicas cannot each have a named volume, so `down` would part them from their data |
+| No limit of CPU | A limit equal to the request | A throttled process stops for up to 100 ms at a time |
+
+No container could be run here. `tools/deploy` reads both files with their own libraries, and runs what they describe as processes, with a hosts file for the names.
