@@ -117,7 +117,7 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 // runsOwnFlags adds the flags that only some runs have.
 func runsOwnFlags(cmd *cobra.Command, spec *bench.Spec, beside *string) {
 	flags := cmd.Flags()
-	undisturbedGrowth := spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 && spec.Clients == 0 && len(spec.Zones) == 0
+	undisturbedGrowth := spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 && spec.Clients == 0 && len(spec.Zones) == 0 && spec.Run != "thousand"
 	if undisturbedGrowth || spec.Frontend != "" {
 		flags.StringVar(&spec.Frontend, "frontend", cmp.Or(spec.Frontend, bench.FrontendNative), "how the load comes in: native or redis")
 		cli.Offer(cmd, "frontend", bench.FrontendNative, bench.FrontendRedis)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
@@ -165,17 +166,22 @@ func (r *rig) suffer(ctx context.Context, report *Report, o outage) error {
 func (r *rig) calm() time.Duration { return max(r.spec.Before/12, 2*time.Second) }
 
 // ledBy returns the ranges of the layout whose watch key a node leads.
-func (r *rig) ledBy(v view, id ranges.NodeID) (led []int) {
+func (r *rig) ledBy(v view, id ranges.NodeID) []int {
+	return r.watchedIn(v, func(in api.Range) bool { return in.Leader == id })
+}
+
+// watchedIn returns the ranges of the layout whose watch key is in a range that matches.
+func (r *rig) watchedIn(v view, match func(api.Range) bool) (found []int) {
 	at := 0
 	for i := range r.layout.Ranges {
 		for key := string(r.layout.WatchKey(i)); v.ranges[at].End != "" && string(v.ranges[at].End) <= key; {
 			at++
 		}
-		if v.ranges[at].Leader == id {
-			led = append(led, i)
+		if match(v.ranges[at]) {
+			found = append(found, i)
 		}
 	}
-	return led
+	return found
 }
 
 // touch returns when each of the ranges has taken a write.

@@ -156,6 +156,10 @@ func (r *Report) judgeMoves(l *limits, limit float64) {
 // judgeThousand leaves latency alone, since the nodes share their machines.
 func (r *Report) judgeThousand(l *limits) {
 	l.atMost("the time until even (s)", r.SecondsToEven, 1200)
+	if r.oneMachine {
+		r.judgeStorms(l)
+		return
+	}
 	l.atMost("a node's control traffic once even ÷ that in the smaller cluster", r.Control.Ratio.After, 2)
 	l.atMost("the number of excuses from being even ÷ the nodes", float64(len(r.Excused))/float64(max(r.Nodes[1], 1)), 0.05)
 	if r.Control.Ratio.After == 0 {

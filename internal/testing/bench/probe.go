@@ -22,6 +22,7 @@ const (
 	metricCPU       = "process_cpu_seconds_total"
 	metricMemory    = "process_resident_memory_bytes"
 	metricBudget    = "drover_memory_budget_bytes"
+	metricDials     = "drover_dials_total"
 	metricElections = "drover_elections_total"
 	metricMessages  = "drover_messages_sent_total"
 	metricSnapshots = "drover_snapshots_sent_total"

@@ -112,6 +112,11 @@ func Kinds() []Kind {
 	zones.Run, zones.NodesEnd, zones.Zones, zones.Rates = "zones", 9, []string{"a", "b", "c"}, crowd.Rates
 	zones.Settings = map[string]string{deadAfterSetting: "5m"}
 
+	thousand := grow
+	thousand.Run, thousand.Nodes, thousand.NodesEnd, thousand.Before = "thousand", 144, 240, 30*time.Second
+	thousand.Ranges, thousand.Bytes, thousand.Rates = 240_000, 1600*mb, workload.Rates{Writes: 24_000, Reads: 90_000}
+	thousand.Settings = map[string]string{"log-retention": "32MiB", "split-by-load": "false"}
+
 	shrink := grow
 	shrink.Run, shrink.Nodes, shrink.NodesEnd = "shrink", 10, 7
 
@@ -139,6 +144,7 @@ func Kinds() []Kind {
 		{"Add nodes to a cluster whose data is far larger than its caches", deep, (*rig).grow},
 		{"Add nodes under a thousand clients, which all restart meanwhile", crowd, (*rig).crowd},
 		{"Add nodes in three zones, and lose one zone for a while", zones, (*rig).zones},
+		{"Grow a large cluster, and kill its planner, a tenth of its nodes, and all", thousand, (*rig).thousand},
 		{"Move all replicas of one large, hot range", chase, (*rig).chase},
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},

@@ -114,7 +114,7 @@ func (n *Node) waitFor(ctx context.Context, path string) error {
 			return fmt.Errorf("%v is not ready (see %s): %w", n, n.LogFile, ctx.Err())
 		case <-n.Exited():
 			return fmt.Errorf("%v exited: %s", n, n.LastWords())
-		case <-time.After(10 * time.Millisecond):
+		case <-time.After(time.Duration(max(10, 3*(n.cluster.peak()-20))) * time.Millisecond): // Hundreds of nodes would get no CPU.
 		}
 	}
 	return nil
