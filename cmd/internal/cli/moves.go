@@ -205,11 +205,21 @@ func drainCommand() *cobra.Command {
 	return cmd
 }
 
-// markDraining starts or stops each node's drain in turn, and says which it has done.
+// markDraining starts or stops the nodes' drains, and says which it has done. It marks all at once, so that
+// none is given another's replicas. If that is turned down, it marks them in turn, as far as it can.
 func markDraining(ctx context.Context, c api.Cluster, ids []ranges.NodeID, undo bool) error {
+	mark := func(ids ...ranges.NodeID) error {
+		return change(ctx, c, "telling the planner", func() error { return c.Drain(ctx, api.DrainRequest{Node: ids[0], With: ids[1:], Undo: undo}) })
+	}
+	together := mark(ids...)
+	if code := api.CodeOf(together); together != nil && (len(ids) == 1 || code != api.Refused && code != api.Invalid) {
+		return together
+	}
 	for _, id := range ids {
-		if err := change(ctx, c, "telling the planner", func() error { return c.Drain(ctx, api.DrainRequest{Node: id, Undo: undo}) }); err != nil {
-			return err
+		if together != nil {
+			if err := mark(id); err != nil {
+				return err
+			}
 		}
 		if undo {
 			fmt.Printf("%v takes replicas again.\n", id)

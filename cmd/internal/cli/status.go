@@ -60,6 +60,9 @@ func printStatus(w io.Writer, s api.Status) {
 	health := "healthy"
 	if !s.Settled() {
 		health = unsettled(s)
+		if len(s.LostZones) > 0 {
+			health = "degraded: " + health
+		}
 	} else if s.Small {
 		health = "serving, but " + tooFewNodes
 	}
@@ -174,7 +177,7 @@ func unsettled(s api.Status) string {
 
 func rangesCommand() *cobra.Command {
 	var asJSON bool
-	var key string
+	var key, from string
 	var query api.RangeQuery
 	cmd := &cobra.Command{
 		Use:     "ranges",
@@ -185,11 +188,28 @@ func rangesCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().StringVar(&key, "key", "", "show only the range that holds this `key`")
 	cmd.Flags().BoolVar(&query.Unavailable, "unavailable", false, "show only the ranges that cannot serve")
+	cmd.Flags().StringVar(&from, "from", "", "begin with the range that holds this `key`")
+	cmd.Flags().IntVar(&query.Limit, "limit", 0, "show at most so many ranges (default: all)")
+	cmd.MarkFlagsMutuallyExclusive("key", "from")
 	return adminCommand(cmd, func(ctx context.Context, c api.Cluster, _ []string) error {
+		if query.Limit < 0 {
+			return UsageError(cmd, fmt.Errorf("--limit cannot be %d", query.Limit))
+		}
+		if from != "" {
+			query.From = new(api.Key(from))
+		}
 		if cmd.Flags().Changed("key") {
 			query.Key = new(api.Key(key))
 		}
-		list, err := askState(ctx, c, func(ctx context.Context) ([]api.Range, error) { return c.Ranges(ctx, query) })
+		first := true
+		list, err := api.InPages(query, func(page api.RangeQuery) ([]api.Range, error) {
+			question := func(ctx context.Context) ([]api.Range, error) { return c.Ranges(ctx, page) }
+			if !first {
+				return Ask(ctx, question)
+			}
+			first = false
+			return askState(ctx, c, question)
+		})
 		if err != nil {
 			return err
 		}

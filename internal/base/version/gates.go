@@ -23,6 +23,12 @@ const (
 
 	// ControlStreams is HTTP/2 on the control lane, between any two nodes whose programs are of this version.
 	ControlStreams = V0_3
+
+	// MapDifferences is the call by which a node says which routes it has, and gets the others.
+	MapDifferences = V0_3
+
+	// DrainSets has one call to the planner name several nodes to drain.
+	DrainSets = V0_3
 )
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.

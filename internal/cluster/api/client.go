@@ -87,6 +87,9 @@ func (c *Client) Ranges(ctx context.Context, q RangeQuery) ([]Range, error) {
 	if q.Key != nil {
 		query.Set("key", string(*q.Key))
 	}
+	if q.From != nil {
+		query.Set("from", string(*q.From))
+	}
 	return get[[]Range](ctx, c, "ranges", query)
 }
 

@@ -44,6 +44,9 @@ func Handler(c Cluster) http.Handler {
 		if q.Has("key") {
 			pick.Key = new(Key(q.Get("key")))
 		}
+		if q.Has("from") {
+			pick.From = new(Key(q.Get("from")))
+		}
 		return c.Ranges(ctx, pick)
 	})
 	serveGet(mux, "heat", func(ctx context.Context, q query) ([]Band, error) {

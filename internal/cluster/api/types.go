@@ -30,6 +30,9 @@ type Status struct {
 	// Warnings are about what only an operator can put right, and say what to do.
 	Warnings []string `json:"warnings,omitempty"`
 
+	// LostZones are those whose nodes are all down, and are waited for. The cluster is degraded meanwhile.
+	LostZones []string `json:"lost_zones,omitempty"`
+
 	// Ranges counts user ranges, and so do the figures of Nodes. Unavailable,
 	// UnderReplicated and Crowded also count the system range.
 	Ranges          int `json:"ranges"`
@@ -257,6 +260,7 @@ type RangeQuery struct {
 	Key *Key           // Only the range that holds this key.
 	ID  ranges.RangeID // Only this range, which may be the system range.
 
+	From        *Key `json:",omitempty"` // Only the range that holds this key, and those after it.
 	Unavailable bool // Only those that have no leader.
 	Limit       int  // Only the first so many, unless it is zero.
 }
@@ -383,8 +387,9 @@ type MoveRequest struct {
 
 // A DrainRequest asks for a node to be emptied, or no longer.
 type DrainRequest struct {
-	Node ranges.NodeID `json:"node"`
-	Undo bool          `json:"undo"`
+	Node ranges.NodeID   `json:"node"`
+	With []ranges.NodeID `json:"with,omitempty"` // Further nodes. Either all are marked, or none is.
+	Undo bool            `json:"undo"`
 }
 
 // SplitResult is the outcome of Split.

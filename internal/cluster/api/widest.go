@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 // answers at once, and one without takes a second to find which nodes are silent.
 const othersTimeout = 2 * time.Second
 
+// mostOthers bounds the addresses that are asked. Without a planner, each of them asks every member.
+const mostOthers = 12
+
 // widestView takes the status of a node that has no planner, and so may be cut off. It asks the
 // other addresses, returns the status that shows the most, and stays with the node that gave it.
 func (c *Client) widestView(ctx context.Context, best Status) Status {
@@ -21,17 +25,18 @@ func (c *Client) widestView(ctx context.Context, best Status) Status {
 		at     int
 		status Status
 	}
-	asked, views := int(c.current.Load()), make(chan view, len(c.addrs))
-	for at, addr := range c.addrs {
+	asked, views := int(c.current.Load()), make(chan view, mostOthers)
+	others := rand.Perm(len(c.addrs))[:min(len(c.addrs), mostOthers)]
+	for _, at := range others {
 		go func() {
 			v := view{at: at}
-			if at != asked && c.callWhileAlive(ctx, http.MethodGet, addr, "status", nil, &v.status) != nil {
+			if at != asked && c.callWhileAlive(ctx, http.MethodGet, c.addrs[at], "status", nil, &v.status) != nil {
 				v.status = Status{}
 			}
 			views <- v
 		}()
 	}
-	for range c.addrs {
+	for range others {
 		if v := <-views; v.status.showsMoreThan(best) {
 			best = v.status
 			c.current.Store(int32(v.at))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -83,11 +84,15 @@ func (o *Operator) plannersRanges(ctx context.Context, q api.RangeQuery) ([]rang
 		switch {
 		case err != nil:
 			return nil, err
+		case q.From != nil && !q.Unavailable && q.Key == nil && q.ID == 0:
+			if tilesFrom(reports, q) || time.Since(began) > tilingTimeout {
+				return reports, nil
+			}
 		case q.Unavailable || q.Limit > 0:
 			return reports, nil // Gaps are expected.
 		case q.ID != 0 && len(reports) == 0:
 			return nil, errNoRange(q.ID)
-		case q.ID != 0, q.Key != nil && len(reports) > 0, q.Key == nil && tiles(reports), time.Since(began) > tilingTimeout:
+		case q.ID != 0, q.Key != nil && len(reports) > 0, q.Key == nil && tilesFrom(reports, q), time.Since(began) > tilingTimeout:
 			return reports, nil
 		}
 	}
@@ -108,7 +113,7 @@ func (o *Operator) pick(q api.RangeQuery) (routes []ranges.Route) {
 		return routes
 	}
 	for route := range o.agent.rangeMap.All {
-		if q.ID == 0 || q.ID == route.Desc.ID {
+		if end := api.Key(route.Desc.Span.End); q.ID == route.Desc.ID || q.ID == 0 && (q.From == nil || end == "" || end > *q.From) {
 			routes = append(routes, route)
 		}
 	}
@@ -119,16 +124,19 @@ func errNoRange(id ranges.RangeID) error {
 	return api.Errorf(api.NotFound, "there is no range %d: `drover ranges` lists them", id)
 }
 
-// tiles reports whether ranges in key order hold every key exactly once.
-func tiles(reports []ranges.Report) bool {
-	end := ""
+// tilesFrom reports whether ranges in key order hold each key exactly once, from q's first until its limit or the last key.
+func tilesFrom(reports []ranges.Report, q api.RangeQuery) bool {
+	if len(reports) == 0 || reports[0].Desc.Span.Start > string(*cmp.Or(q.From, new(api.Key))) {
+		return false
+	}
+	end := reports[0].Desc.Span.Start
 	for _, r := range reports {
 		if r.Desc.Span.Start != end {
 			return false
 		}
 		end = r.Desc.Span.End
 	}
-	return end == "" && len(reports) > 0
+	return end == "" || len(reports) == q.Limit
 }
 
 // Heat implements api.Cluster.
@@ -136,7 +144,7 @@ func (o *Operator) Heat(ctx context.Context, bands int) ([]api.Band, error) {
 	heat, err := onPlanner(ctx, o.agent, callHeat, bands)
 	if errors.Is(err, errNoPlanner) {
 		reports, err := o.ownRanges(ctx, api.RangeQuery{})
-		return coordinator.Heat(reports, bands), err
+		return coordinator.Heat(slices.Values(reports), len(reports), bands), err
 	}
 	return heat, err
 }
@@ -195,6 +203,9 @@ func (o *Operator) PauseMoves(ctx context.Context, paused bool) error {
 
 // Drain implements api.Cluster.
 func (o *Operator) Drain(ctx context.Context, d api.DrainRequest) error {
+	if len(d.With) > 0 && o.agent.ClusterVersion() < version.DrainSets { // An older planner would ignore the others.
+		return api.Errorf(api.Refused, "several nodes can be drained as one only after `drover upgrade finish`: drain them in turn")
+	}
 	_, err := onPlanner(ctx, o.agent, callDrain, d)
 	return err
 }

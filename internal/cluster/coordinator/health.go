@@ -212,6 +212,9 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 				n.heard = now.Add(-saved.Suspect)
 			}
 			n.wellAt, n.inherited = now.Add(-saved.Suspect), true
+			if saved.Suspect > c.deadAfter() { // Only the wait for a zone counts that far.
+				n.zoneLostAt = now
+			}
 		}
 		if m.Gone() {
 			n.goneAt = now.Add(-saved.Gone)
@@ -233,8 +236,9 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 	if now.Sub(c.began) < suspectAfter {
 		step = PlanInterval // Otherwise a series of short tenures would lose most of its time to rounding.
 	}
-	round := func(d time.Duration) time.Duration { return min(d, c.deadAfter()).Truncate(step) }
-	goneStep := c.memberList.Settings().ForgetAfter / 16
+	settings, deadAfter := c.memberList.Settings(), c.deadAfter()
+	round := func(d time.Duration) time.Duration { return min(d, deadAfter).Truncate(step) }
+	goneStep := settings.ForgetAfter / 16
 	for _, m := range c.memberList.Members {
 		if m.Gone() {
 			current[m.ID] = countdown{Gone: now.Sub(c.nodes[m.ID].goneAt).Truncate(goneStep)}
@@ -248,6 +252,9 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 		troubled := (n.trouble != health.OK || n.inherited || c.overdue(now, n)) && !mutant.On("short-countdown-dropped")
 		if suspect := now.Sub(n.wellAt); suspect > freshFor || troubled {
 			cd.Suspect = round(suspect)
+			if n.awaited(now, &settings) {
+				cd.Suspect = suspect.Truncate(step)
+			}
 		}
 		if cd != (countdown{}) && !m.Dead && !m.Removed {
 			current[m.ID] = cd

@@ -48,7 +48,7 @@ func surveys(nodes, count int) ([][]byte, *rangemap.Map) {
 // BenchmarkNewPlannerOfAThousandNodes reports how long a new coordinator takes to start, to absorb
 // every node's survey, and then for one pass and one status.
 func BenchmarkNewPlannerOfAThousandNodes(b *testing.B) {
-	const nodes, count = 1000, 250_000
+	const nodes, count = 1000, 1_000_000
 	encoded, all := surveys(nodes, count)
 	list := membership.Alone(7, membership.Member{ID: 1, Token: 1})
 	for id := 2; id <= nodes; id++ {

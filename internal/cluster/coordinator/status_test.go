@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func TestASilentNodeShowsNoWork(t *testing.T) {
 	if len(list) != 1 || api.RangeOf(list[0]).Unavailable != "no leader that commits" {
 		t.Fatalf("unavailable: %+v", list)
 	}
-	if band := Heat(list, 1)[0]; band.Unavailable != 1 || band.WritesPerS != 0 {
+	if band := Heat(slices.Values(list), len(list), 1)[0]; band.Unavailable != 1 || band.WritesPerS != 0 {
 		t.Errorf("its band is %+v", band)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +22,7 @@ type Settings struct {
 	RangeBytes     int64
 	SplitByLoad    bool
 	DeadAfter      time.Duration
+	ZoneDeadAfter  time.Duration // At least DeadAfter.
 	ForgetAfter    time.Duration
 	MoveBytesPerS  int64 // A fixed pace, which only storage that falls behind lowers. Zero is automatic.
 	KeepWhole      []ranges.RangeID
@@ -48,6 +50,18 @@ var settings = []setting{
 	{"dead-after", "5m", "a node that is silent for this long has its replicas replaced", func(s *Settings, v string) (err error) {
 		s.DeadAfter, err = parseDuration(v)
 		return err
+	}},
+	{"zone-dead-after", "auto", "takes the place of dead-after while all of a zone's nodes are silent; auto is 12 times as long", func(s *Settings, v string) error {
+		if v == "auto" {
+			s.ZoneDeadAfter = max(12*min(s.DeadAfter, math.MaxInt64/12), s.DeadAfter)
+			return nil
+		}
+		d, err := parseDuration(v)
+		if err != nil {
+			return fmt.Errorf("auto, or %w", err)
+		}
+		s.ZoneDeadAfter = max(d, s.DeadAfter)
+		return nil
 	}},
 	{"forget-after", "1h", "a removed node that has been dead for this long leaves the list of nodes, and can never return", func(s *Settings, v string) (err error) {
 		s.ForgetAfter, err = parseDuration(v)

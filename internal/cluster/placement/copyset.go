@@ -77,7 +77,7 @@ func (p *Planner) assignFollowUps(c *candidate, staying, targets []*node) {
 
 // overbooked reports whether so many follow-up moves are reserved for n that it should get no more
 // for now.
-func overbooked(n *node) bool { return n.reserved >= 2*receiveDocketBytes }
+func overbooked(n *node) bool { return n.reserved >= 2*receiveDocketBytes && n.Health == Live }
 
 // scatterCost scores putting n in a copyset with others; lower is better. Each new peer lowers the
 // cost if one of the two nodes lacks peers, and otherwise raises it.
@@ -126,13 +126,17 @@ func (n *node) worthWaitingFor() bool {
 	return n.member() && !n.Room.NearlyFull() && !n.stillSlow && !n.Provisional
 }
 
-// scheduleFollowUp schedules ri's next follow-up move, or drops them all if it no longer makes sense.
+// scheduleFollowUp schedules the first of ri's follow-up moves that can go, or drops them all if they no longer make sense.
 func (p *Planner) scheduleFollowUp(ri *rangeInfo) {
-	h := ri.followUps[0]
-	switch {
-	case p.paused || !h.to.worthWaitingFor() || !p.allows(&ri.nodes, h):
+	if first := ri.followUps[0]; p.paused || !first.to.worthWaitingFor() || !p.allows(&ri.nodes, first) {
 		p.change(ri, func() { ri.followUps = nil })
-	case !ri.underReplicated && !ri.unavailable && p.now >= ri.restUntil && h.to.takesForBalance() && ri.fitsDockets(h, ranges.Balance):
-		p.scheduleMove(ri, ranges.Balance, replicaReason, h, ri.followUps[1:]...)
+		return
+	}
+	for i, h := range ri.followUps {
+		inTurn := i == 0 || h.from.zone == h.to.zone && !ri.handedOver
+		if inTurn && ri.mayMove() && p.now >= ri.restUntil && h.to.takesForBalance() && ri.fitsDockets(h, ranges.Balance) {
+			p.sendFromNearby(ri, slices.Concat([]hop{h}, ri.followUps[:i], ri.followUps[i+1:]))
+			return
+		}
 	}
 }

@@ -218,7 +218,7 @@ func (a absence) count(sign int) {
 // watchAbsences has the ranges of n looked at again, now and then, while some of its voters
 // may have been missing for dead-after.
 func (p *Planner) watchAbsences(n *node) {
-	if sum := &n.absences; sum.total > 0 && p.now.Sub(sum.since) > p.deadAfter && p.now >= sum.nextLook && n.stale == 0 {
+	if sum := &n.absences; sum.total > 0 && !n.Awaited && p.now.Sub(sum.since) > p.deadAfter && p.now >= sum.nextLook && n.stale == 0 {
 		n.stale, sum.nextLook = len(n.ranges), p.now.Add(searchPause)
 	}
 }
@@ -256,5 +256,5 @@ func (ri *rangeInfo) absenceOf(n *node) (absence, bool) {
 // lost reports whether the replica of ri on n has been given up on, and must be replaced.
 func (p *Planner) lost(ri *rangeInfo, n *node) bool {
 	a, missing := ri.absenceOf(n)
-	return n.Health == Dead || (missing && p.now.Sub(a.since) > p.deadAfter)
+	return n.Health == Dead || (missing && !n.Awaited && p.now.Sub(a.since) > p.deadAfter)
 }

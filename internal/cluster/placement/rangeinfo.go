@@ -33,10 +33,11 @@ type rangeInfo struct {
 
 	demand
 
-	pending   *pendingOp // Nil unless an operation is under way.
-	followUps []hop      // Moves of its other replicas, reserved for when the pending one is done.
-	copyset   *copyset   // That of its goal.
-	swapped   bool       // Its last move was for the sake of bytes or traffic, or was an operator's.
+	pending    *pendingOp // Nil unless an operation is under way.
+	followUps  []hop      // Moves of its other replicas, reserved for when the pending one is done.
+	copyset    *copyset   // That of its goal.
+	swapped    bool       // Its last move was for the sake of bytes or traffic, or was an operator's.
+	handedOver bool       // A nearer sender has been tried for its next move.
 
 	failures  uint8      // Operations in a row that came to nothing.
 	failedOn  *node      // The target of the last of them.

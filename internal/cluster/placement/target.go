@@ -29,10 +29,11 @@ func (p *Planner) chooseBalanceTargets() []*node {
 
 // wantsReplica reports whether n should be given a replica for the sake of balance.
 func (p *Planner) wantsReplica(n *node) bool {
+	takes := n.takesForBalance() || n.Awaited && n.worthWaitingFor() // Its part of a copyset is kept for it.
 	if p.now.Sub(p.lastJoin) < joinWindow {
-		return n.takesForBalance() && float64(n.planned.replicas+1) <= n.share/2
+		return takes && float64(n.planned.replicas+1) <= n.share/2
 	}
-	return n.takesForBalance() && n.surplus() < -slack
+	return takes && n.surplus() < -slack
 }
 
 // chooseReplacementTarget returns the best target for a move that ri needs, or nil if no node will do.

@@ -1,6 +1,7 @@
 package rangemap
 
 import (
+	"iter"
 	"math"
 
 	"github.com/drover-kv/drover/internal/base/codec"
@@ -54,25 +55,33 @@ func (m *Map) Changes(c Cursor, maxBytes int) Delta {
 	if c.since == m.latest {
 		return Delta{Next: c, encoded: encoded}
 	}
-	at, _ := m.seek(c.resume)
 	sent := 0
-	for i, p := range m.pages[at.page:] {
-		if p.latest <= c.since {
-			continue
+	for p, i := range m.changed(c.resume, c.since) {
+		if sent > 0 && len(encoded) >= maxBytes {
+			c.resume = string(p.start(i))
+			return Delta{Next: c, encoded: encoded}
 		}
-		for j, s := range p.slots {
-			if s.changed <= c.since || (i == 0 && string(p.start(j)) < c.resume) {
-				continue
-			}
-			if sent > 0 && len(encoded) >= maxBytes {
-				c.resume = string(p.start(j))
-				return Delta{Next: c, encoded: encoded}
-			}
-			encoded = append(encoded, p.encoded(j)...)
-			sent++
-		}
+		encoded = append(encoded, p.encoded(i)...)
+		sent++
 	}
 	return Delta{Next: Cursor{epoch: m.epoch, since: c.began}, encoded: encoded}
+}
+
+// changed yields, in key order, the page and slot of each route that starts at from or later, and has changed after since.
+func (m *Map) changed(from string, since stamp) iter.Seq2[*page, int] {
+	return func(yield func(*page, int) bool) {
+		at, exact := m.seek(from)
+		if !exact {
+			at.slot++
+		}
+		for ; at.page < len(m.pages); at = (place{page: at.page + 1}) {
+			for p := m.pages[at.page]; p.latest > since && at.slot < len(p.slots); at.slot++ {
+				if p.slots[at.slot].changed > since && !yield(p, at.slot) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Routes yields d's routes, as far as they are well formed.

@@ -3,7 +3,7 @@
 //
 // Routes may be merged in any order: an older descriptor or leader never replaces a newer one.
 // Callers must treat every route as a hint. It may be stale, and there may be gaps between routes.
-// One map follows another by calling Changes with a Cursor, and merging the result.
+// One map follows another by calling Changes with a Cursor, and merging the result. Lacking shortens its first sweep.
 //
 // Routes are kept encoded, in sorted pages, so that 70,000 of them are a few thousand objects with
 // nothing in them for the garbage collector to follow. A range never changes its first key, and no
@@ -31,6 +31,7 @@ type Map struct {
 	pages  []*page // In key order. The first starts at the empty key; only it may be empty.
 	count  int
 	latest stamp
+	sum    uint64 // Of the hashes of the user ranges' routes.
 
 	dropped int         // How many routes have left the map.
 	rebuilt atomic.Bool // It has been shown a range that a recovery made.
@@ -78,9 +79,12 @@ func (m *Map) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 	}
 	m.latest++
 	if exact {
+		m.sum -= p.hash(at.slot)
 		p.replace(at.slot, merged, m.latest)
+		m.sum += p.hash(at.slot)
 	} else {
 		p.insert(at.slot+1, merged, m.latest)
+		m.sum += p.hash(at.slot + 1)
 		m.count++
 		m.splitIfFull(at.page)
 	}
@@ -94,6 +98,7 @@ func (m *Map) dropReplaced(d *ranges.Descriptor) {
 		p := m.pages[i]
 		for slot := len(p.slots) - 1; slot >= 0; slot-- {
 			if d.Span.Contains(p.start(slot)) && d.Replaces(p.route(slot).Desc) {
+				m.sum -= p.hash(slot)
 				p.remove(slot)
 				m.count--
 				m.dropped++
@@ -212,15 +217,15 @@ func (m *Map) FromWithin(key []byte, limit, bytes int) []ranges.Route {
 	return routes
 }
 
-// IDs returns every user range's ID, in key order, at a fraction of All's cost.
-func (m *Map) IDs() []ranges.RangeID {
+// IDs returns the ID of the user range that holds a key and those of all later ones, in key order, at a fraction of All's cost.
+func (m *Map) IDs(from string) (ids []ranges.RangeID) {
+	if route, holds := m.Lookup([]byte(from)); holds {
+		from = route.Desc.Span.Start
+	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	ids := make([]ranges.RangeID, 0, m.count)
-	for _, p := range m.pages {
-		for i := range p.slots {
-			ids = append(ids, codec.Uint[ranges.RangeID](codec.NewReader(p.encoded(i))))
-		}
+	for p, i := range m.changed(from, 0) {
+		ids = append(ids, codec.Uint[ranges.RangeID](codec.NewReader(p.encoded(i))))
 	}
 	return ids
 }
