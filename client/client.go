@@ -11,8 +11,9 @@
 // # Consistency
 //
 // Operations on one key are linearizable, and a write applies at most once
-// however often it is retried. There are no transactions: MultiGet, MultiPut and
-// Scan are atomic for each key, not across keys.
+// however often it is retried. [Client.Commit], [Client.Transact] and [Client.ReadTogether] are
+// atomic over any keys, and strictly serializable with each other and with operations on one key.
+// MultiGet, MultiPut and Scan cost less, and are atomic for each key, not across keys.
 //
 // # Expiry
 //

@@ -45,6 +45,10 @@ func Increment(key []byte, delta int64) Op {
 	return Op{wire.Request{Op: wire.Increment, Key: key, Delta: delta}}
 }
 
+// Append adds more to the end of key's value, or sets a missing key to it. The Result's Number is the
+// new length. Its OK is false, and nothing has changed, if that would be over MaxValueBytes.
+func Append(key, more []byte) Op { return Op{wire.Request{Op: wire.Append, Key: key, Value: more}} }
+
 // CompareAndDelete removes key if its value is expected. The Result's OK says whether it did.
 func CompareAndDelete(key, expected []byte) Op {
 	return Op{wire.Request{Op: wire.CompareAndDelete, Key: key, Expected: expected}}
@@ -64,7 +68,7 @@ type Result struct {
 	OK bool
 
 	Value  []byte // Of a Get.
-	Number int64  // Of an Increment. Of a TTL, the milliseconds left.
+	Number int64  // Of an Increment or an Append. Of a TTL, the milliseconds left.
 	Pairs  []Pair // Of a ScanPage, in key order.
 	Resume []byte // Of a ScanPage: where the next page starts. Empty once the scan has reached its end.
 }

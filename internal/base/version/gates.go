@@ -21,6 +21,9 @@ const (
 	// WideSnapshots has a snapshot's receiver grant more than eight chunks ahead, and its offer say how fast the range is written.
 	WideSnapshots = V0_3
 
+	// Transactions is wire.Commit and the ops, entries and records that follow from it, and the flags wire.ReturnVersion and wire.Watch.
+	Transactions = V0_3
+
 	// ControlStreams is HTTP/2 on the control lane, between any two nodes whose programs are of this version.
 	ControlStreams = V0_3
 
@@ -37,6 +40,5 @@ const (
 	RangeLoops   = V0_3 // A descriptor names the loop that runs its range.
 	FiveReplicas = V0_3 // A descriptor names its number of voters.
 	LogOnlyVoter = V0_3 // A descriptor names the voter that has only a log.
-	Transactions = V0_3 // A request may have several keys.
 	TypedValues  = V0_3 // A stored value's header may have a type.
 )

@@ -74,11 +74,18 @@ const (
 	// ReturnClock has a Get read no key, and answer with Response.Clock. See AskClock.
 	ReturnClock
 
-	// KeysOnly has a Scan answer with empty values.
+	// KeysOnly has a Get or a Scan answer with empty values.
 	KeysOnly
 
 	// ForRestore marks a Get, a Put, a Scan or a SetGate as a restore's, which passes a closed Gate. Only nodes may set it.
 	ForRestore
+
+	// ReturnVersion has a Get answer with a Number. If two answers have the same code and the same
+	// Number, other than zero, then the key has not changed between them.
+	ReturnVersion
+
+	// Watch has a Get answer with the Number for the condition Untouched.
+	Watch
 
 	flagLimit
 )
@@ -100,7 +107,7 @@ func (o Options) check(op Op) error {
 	takesTTL := false
 	switch op {
 	case Get:
-		allowed = ReturnTTL | ReturnClock
+		allowed = ReturnTTL | ReturnClock | KeysOnly | ReturnVersion | Watch
 	case Scan:
 		allowed = KeysOnly
 	case OrderedGet:

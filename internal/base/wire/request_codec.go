@@ -49,7 +49,7 @@ func (p *Response) Clone() Response {
 // the op and its options, and the lengths of keys and values.
 func (q *Request) CheckSizes() error {
 	keyLimit := MaxKeyBytes
-	if q.Op == Scan || q.Op == SetGate {
+	if q.Op == Scan || q.Op == SetGate || q.Op.Unlocks() {
 		keyLimit = MaxBoundBytes
 	}
 	switch key, value := max(len(q.Key), len(q.End)), max(len(q.Value), len(q.Expected)); {
@@ -57,7 +57,9 @@ func (q *Request) CheckSizes() error {
 		return fmt.Errorf("unknown operation %d", q.Op)
 	case key > keyLimit:
 		return fmt.Errorf("key of %d bytes is over the limit of %d", key, MaxKeyBytes)
-	case value > MaxValueBytes:
+	case q.Op == Commit && q.Options == Options{}:
+		return q.checkCommit()
+	case value > MaxValueBytes && q.Op != Prepare:
 		return fmt.Errorf("value of %d bytes is over the limit of %d", value, MaxValueBytes)
 	case q.Options != Options{}, q.Op == SetGate:
 		return q.Options.check(q.Op)
@@ -74,6 +76,8 @@ func (q *Request) Validate() error {
 		return errors.New("write has no ID")
 	case q.Op.Writes() && uint64(q.Unanswered) >= min(q.ID.Seq, MaxChain):
 		return fmt.Errorf("write %d cannot follow %d unanswered ones", q.ID.Seq, q.Unanswered)
+	case q.Op == Decide, q.Op.OfTransaction() && (q.Unanswered > 0 || q.Range == ranges.SystemRange):
+		return errors.New("a transaction cannot be sent in this way")
 	case q.Unanswered > 0 && q.Options.KeepsLong():
 		return errors.New("only the head of a chain may have a long value kept")
 	}
@@ -81,8 +85,12 @@ func (q *Request) Validate() error {
 }
 
 func (op Op) hasValue() bool {
-	return op == Put || op == PutIfAbsent || op == PutIfPresent || op == CompareAndSet || op == Append
+	return op == Put || op == PutIfAbsent || op == PutIfPresent || op == CompareAndSet || op == Append || op.OfTransaction()
 }
+
+// longestInSection is the longest Value of a Commit that lies within the request's section, which could not hold
+// every one. A longer one follows the section, and an empty one stands in its place.
+const longestInSection = 8 << 20
 
 // stampBit is set in the encoded op of a write that has a Stamp.
 const stampBit Op = 0x40
@@ -121,6 +129,9 @@ func (q *Request) Append(b []byte) []byte {
 	}
 	if op != q.Op {
 		b = codec.AppendUint(b, uint64(q.Stamp.Milliseconds()))
+	}
+	if q.Op == Commit && (len(q.Value) == 0 || len(q.Value) > longestInSection) {
+		return codec.AppendBytes(codec.EndSection(codec.AppendBytes(b, ""), start), q.Value)
 	}
 	if q.Op.hasValue() {
 		b = codec.AppendBytes(b, q.Value)
@@ -169,6 +180,10 @@ func ReadRequest(outer *codec.Reader) Request {
 		q.Expected = readBytes(r)
 	case Increment, SetGate:
 		q.Delta = r.Int()
+	case Commit:
+		if q.Value == nil {
+			q.Value = readBytes(outer)
+		}
 	}
 	if r.Err() != nil {
 		outer.Fail()

@@ -25,7 +25,7 @@ func AskClock(id ranges.RangeID, key []byte) Request {
 }
 
 // LacksStamp reports whether q is a write that a retry could apply twice. The answer must be NeedsStamp.
-func (q *Request) LacksStamp() bool { return q.Op.Writes() && q.Stamp == 0 }
+func (q *Request) LacksStamp() bool { return q.Op.Remembered() && q.Stamp == 0 }
 
 // NeedsStamp refuses a write as Forgotten. A client of 0.2.0 that has found its cluster too old for stamps then reads the clock again.
 func NeedsStamp() Response {

@@ -235,6 +235,9 @@ func (inv *inventory) addStore(place plan.Place, st *store.Store, req inventoryR
 		if state != nil && len(req.wants(state.Desc)) > 0 {
 			inv.Copies = append(inv.Copies, copyOf(place, state))
 		}
+		if state != nil {
+			inv.Notes = append(inv.Notes, tornBy(req.Dead.Spans, state.Transactions())...)
+		}
 		if log != nil {
 			inv.addLog(place, log)
 		}

@@ -14,7 +14,7 @@ import (
 func (r *run) report(s *diagnosis) api.Recovery {
 	report := api.Recovery{
 		RecoveryRecord: api.RecoveryRecord{Number: s.dead.Recovery, Time: r.now, Lost: r.lost},
-		Survivors:      r.survivorIDs(), Working: len(s.working), Notes: s.Notes, Earlier: r.Members.Recoveries,
+		Survivors:      r.survivorIDs(), Working: len(s.working), Notes: slices.Compact(slices.Sorted(slices.Values(s.Notes))), Earlier: r.Members.Recoveries,
 	}
 	report.EarlierSpans, report.Interrupted = r.fencedBefore(s)
 	for _, succession := range r.Members.Successions() {

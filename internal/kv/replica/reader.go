@@ -10,7 +10,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/expiry"
 	"github.com/drover-kv/drover/internal/kv/replica/meter"
+	"github.com/drover-kv/drover/internal/kv/replica/txn"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
+	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
 )
 
 // A Reader serves reads under a replica's lease, on any goroutine. It holds all that those goroutines share with
@@ -18,7 +20,9 @@ import (
 type Reader struct {
 	env     *Env
 	lease   atomic.Pointer[lease]
+	locks   atomic.Pointer[intent.Locks] // Nil if there are none. A read must look at them before it reads the data.
 	traffic meter.Traffic
+	counted atomic.Uint64 // The leader's txn.Tenure, once it counts its writes in txn.Versions.
 
 	// These are kept only while the range has a marker.
 	expiry      atomic.Pointer[leaseExpiry] // It is stored before the lease that it belongs to.
@@ -78,13 +82,32 @@ func (r *Reader) TryGet(key, buf []byte, now clock.Time, v clock.Voucher) ([]byt
 	return value, lookup
 }
 
+// TryVersion is TryGet for a Get with wire.ReturnVersion.
+func (r *Reader) TryVersion(req *wire.Request, buf []byte, now clock.Time) (wire.Response, Lookup) {
+	l, tenure := r.leaseFor(req.Key, now, req.Voucher), r.counted.Load()
+	if l == nil || tenure == 0 {
+		return wire.Response{}, Unleased
+	}
+	resp := wire.Response{Number: r.env.Transactions.Versions.Of(txn.Tenure(tenure), req.Key)}
+	value, lookup := r.TryGet(req.Key, buf, now, req.Voucher)
+	switch {
+	case r.lease.Load() != l:
+		lookup = Unleased
+	case lookup == Missing:
+		resp.Code = wire.No
+	case !req.Options.Has(wire.KeysOnly):
+		resp.Value = value
+	}
+	return resp, lookup
+}
+
 // TryScan is TryGet for a Scan, which it serves only if the page fits into buf.
 func (r *Reader) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Response, Lookup) {
 	l := r.leaseFor(req.Key, now, req.Voucher)
 	if l == nil {
 		return wire.Response{}, Unleased
 	}
-	page, fits := newScanPage(l, r.readClock(l, now), req, buf), true
+	page, fits := newScanPage(l, r.locks.Load(), r.readClock(l, now), req, buf), true
 	known := page.isEmpty() || r.env.Engine.ScanCached(l.space, page.span, func(key, value []byte) bool {
 		fits = page.hasRoom(key, value)
 		return fits && page.add(key, value)
@@ -103,7 +126,7 @@ func (r *Reader) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Re
 func (r *Reader) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error) {
 	now := r.env.Clock()
 	l := r.leaseFor(req.Key, now, req.Voucher)
-	if l == nil {
+	if l == nil || req.Options.Has(wire.Watch) || req.Options.Has(wire.ReturnVersion) && r.counted.Load() == 0 {
 		return wire.Response{}, false, nil
 	}
 	resp, lookup, err := r.read(l, req, buf, now)
@@ -122,6 +145,9 @@ func (r *Reader) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, er
 func (r *Reader) leaseFor(key []byte, now clock.Time, v clock.Voucher) *lease {
 	l := r.lease.Load()
 	if l == nil || l.closed || r.env.QuorumReads || !l.covers(key) || !l.holds(now, v) {
+		return nil
+	}
+	if r.locks.Load().On(key) != nil && !mutant.On("read-passes-a-lock") {
 		return nil
 	}
 	return l
@@ -153,7 +179,7 @@ func (r *Reader) finishRead(l *lease, key []byte) bool {
 func (r *Reader) read(l *lease, req *wire.Request, buf []byte, now clock.Time) (resp wire.Response, _ Lookup, err error) {
 	at, isOverdue := r.readClock(l, now), false
 	if req.Op == wire.Scan {
-		page := newScanPage(l, at, req, buf)
+		page := newScanPage(l, r.locks.Load(), at, req, buf)
 		switch {
 		case page.isEmpty():
 		case page.keysOnly && !l.marked: // No value can hold a deadline, so none is fetched.
@@ -162,6 +188,10 @@ func (r *Reader) read(l *lease, req *wire.Request, buf []byte, now clock.Time) (
 			err = r.env.Engine.Scan(l.space, page.span, page.add)
 		}
 		resp, isOverdue = page.resp, page.overdue
+	} else if req.Options.Has(wire.ReturnVersion) {
+		version := r.env.Transactions.Versions.Of(txn.Tenure(r.counted.Load()), req.Key)
+		resp, isOverdue, err = r.get(l, at, req, buf)
+		resp.Number = version
 	} else {
 		resp, isOverdue, err = r.get(l, at, req, buf)
 	}
@@ -187,6 +217,8 @@ func (r *Reader) get(l *lease, at readClock, req *wire.Request, buf []byte) (_ w
 		return wire.Response{Code: wire.No}, lookup == overdue, err
 	case req.Options.Has(wire.ReturnTTL):
 		return wire.Response{Number: statemachine.MillisLeft(ttl)}, false, err
+	case req.Options.Has(wire.KeysOnly):
+		return wire.Response{}, false, err
 	default:
 		return wire.Response{Value: value}, false, err
 	}

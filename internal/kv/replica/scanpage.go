@@ -5,9 +5,11 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
+	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
 )
 
 // unsentDiscount divides what a value weighs in a page if it is read but not sent. So that page too does bounded work.
@@ -27,11 +29,15 @@ type scanPage struct {
 	overdue  bool // It has met an overdue key, and is of no use.
 }
 
-func newScanPage(l *lease, at readClock, req *wire.Request, buf []byte) *scanPage {
+func newScanPage(l *lease, locks *intent.Locks, at readClock, req *wire.Request, buf []byte) *scanPage {
 	p := &scanPage{at: at, span: ranges.Span{Start: string(req.Key), End: string(req.End)}, limit: int(req.Limit), free: buf[:0]}
 	p.withTTLs, p.keysOnly = req.Options.Has(wire.ReturnTTL), req.Options.Has(wire.KeysOnly)
 	if len(l.end) > 0 && (p.span.End == "" || string(l.end) < p.span.End) {
 		p.span.End, p.resp.Resume = string(l.end), bytes.Clone(l.end)
+	}
+	// The next page waits for that key, which may not exist yet.
+	if locked := locks.After(p.span.Start); locked != "" && (p.span.End == "" || locked < p.span.End) && !mutant.On("scan-passes-a-lock") {
+		p.span.End, p.resp.Resume = locked, []byte(locked)
 	}
 	return p
 }

@@ -32,6 +32,20 @@ const (
 	kindSwept
 )
 
+// Batches of writes of which some are a transaction's.
+const (
+	kindTransactionWrites uint8 = iota + 32
+	kindBulkWrites              // One has more than MostWholeValues.
+)
+
+func isWrites(kind uint8) bool {
+	return kind == kindWrites || kind == kindConditionalWrites || kind == kindDecidedWrites || kind == kindTransactionWrites || kind == kindBulkWrites
+}
+
+// FetchesAlone reports whether the entry with this payload must have Needs of its own. Not all of its values may find
+// room, and every replica must go without the same ones.
+func FetchesAlone(data []byte) bool { return len(data) > 0 && data[0] == kindBulkWrites }
+
 // decidedBit is set in the op of a write that its result follows.
 const decidedBit wire.Op = 0x40
 
@@ -149,10 +163,15 @@ func AppendWrites(b []byte, t Timing, requests []*wire.Request, known Values) []
 		w.Options, w.Unanswered, w.Stamp = req.Options, req.Unanswered, req.Stamp
 		known.decide(&w)
 		b = w.append(b)
-		if w.decided {
-			b[kind] = kindDecidedWrites
-		} else if w.tests() && b[kind] == kindWrites {
-			b[kind] = kindConditionalWrites
+		switch {
+		case w.Op.OfTransaction() && WholeValues(req) > MostWholeValues:
+			b[kind] = kindBulkWrites
+		case w.Op.OfTransaction():
+			b[kind] = max(b[kind], kindTransactionWrites)
+		case w.decided:
+			b[kind] = max(b[kind], kindDecidedWrites)
+		case w.tests():
+			b[kind] = max(b[kind], kindConditionalWrites)
 		}
 	}
 	return b
@@ -238,7 +257,7 @@ func (c MoveStep) Encode() []byte {
 // DecodeWrites reads data if it is a batch of writes.
 func DecodeWrites(data []byte) (Writes, bool) {
 	r := codec.NewReader(data)
-	if kind := codec.Uint[uint8](r); kind != kindWrites && kind != kindConditionalWrites && kind != kindDecidedWrites {
+	if !isWrites(codec.Uint[uint8](r)) {
 		return Writes{}, false
 	}
 	return Writes{Timing: readTiming(r), encoded: r.Rest()}, r.Err() == nil

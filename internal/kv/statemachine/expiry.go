@@ -182,10 +182,13 @@ func (s *State) SetMarker(m Marker, b *engine.Batch) {
 }
 
 // Inherit prepares a new state to take over some or all of the data of another. It copies what
-// gives that data its meaning: the clock and the marker.
+// gives that data its meaning: the clock, the marker and the transactions.
 func (s *State) Inherit(from *State) {
 	s.clock, s.expiry = from.clock, from.expiry
 	s.expiry.AtLeast = 0
+	if from.transactions != nil && !mutant.On("split-drops-locks") {
+		s.transactions = from.transactions.Part(s.Desc.Span, s.Desc.Span.Contains([]byte(from.Desc.Span.Start)))
+	}
 	if s.Dated() {
 		s.expiry.lastWrite = Birth
 	}
@@ -226,9 +229,20 @@ func (s *State) deadlineAfter(w *Write, old time.Duration) (next time.Duration, 
 // the result, and what the engine is to hold if that is OK.
 func (s *State) writeExpiring(w *Write, stored Value) (Value, Result) {
 	old, deadline := s.open(stored)
+	value, deadline, result := s.evaluateExpiring(w, old, deadline)
+	if result.Code != wire.OK {
+		return stored, result
+	}
+	value.Bytes = s.expiry.marker.join(value.Bytes, deadline)
+	s.expiry.wrote(deadline)
+	return value, result
+}
+
+// evaluateExpiring is evaluate with w.Options, for a key that has a deadline or none. It also returns the next deadline.
+func (s *State) evaluateExpiring(w *Write, old Value, deadline time.Duration) (Value, time.Duration, Result) {
 	tooLong := w.Options.LacksRoomFor(old.Bytes)
 	if tooLong && (w.Options.Seen == wire.Digest{} || w.Options.Seen != wire.DigestOf(old.Bytes)) {
-		return stored, Result{Code: wire.TooLong, Value: old.Bytes}
+		return old, deadline, Result{Code: wire.TooLong, Value: old.Bytes}
 	}
 	value, result := evaluate(w, old)
 	deadline, allowed := s.deadlineAfter(w, deadline)
@@ -240,16 +254,10 @@ func (s *State) writeExpiring(w *Write, stored Value) (Value, Result) {
 	if !allowed || w.Options.Has(wire.IfPresent) && !old.Found {
 		result.Code = wire.No
 	}
-	switch {
-	case result.Code != wire.OK:
-		return stored, result
-	case !value.Found || w.Options.TTL < 0:
-		value, deadline = Value{}, 0
-	default:
-		value.Bytes = s.expiry.marker.join(value.Bytes, deadline)
+	if !value.Found || w.Options.TTL < 0 {
+		return Value{}, 0, result
 	}
-	s.expiry.wrote(deadline)
-	return value, result
+	return value, deadline, result
 }
 
 // KeepUndecided removes from known the keys that have deadlines, so that AppendWrites decides
@@ -309,6 +317,9 @@ func (s *State) Sweep(c Swept, b *engine.Batch) {
 	}
 	if c.Last {
 		s.expiry.Expiring = c.Left
+		for in := range s.transactions.Intents() {
+			s.expiry.expect(in)
+		}
 	}
 	if s.expiry.Due == 0 {
 		s.expiry.lastWrite = Position{}

@@ -64,7 +64,7 @@ type pacedSession struct {
 func (s *Store) Pace(req *wire.Request, queue wire.Queue) time.Duration {
 	p := &s.pacer
 	gap := time.Duration(p.gap.Load())
-	if gap == 0 || !req.Op.Writes() {
+	if gap == 0 || !req.Op.Remembered() {
 		return 0
 	}
 	now := s.env.Now()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/quota"
 )
 
@@ -22,11 +23,12 @@ const (
 	fullFrameBytes = 256 << 10
 
 	// The limits leave room for that, and the largest item of each direction.
-	maxHelloFrame    = 1 << 10
-	maxHistoryFrame  = 256 << 10 // A Hello or a Welcome with a whole history, which only a node of the cluster is asked for.
-	maxRequestFrame  = 4 << 20
-	maxResponseFrame = 16 << 20
-	maxPeerFrame     = 64 << 20
+	maxHelloFrame     = 1 << 10
+	maxHistoryFrame   = 256 << 10 // A Hello or a Welcome with a whole history, which only a node of the cluster is asked for.
+	usualRequestFrame = 4 << 20   // Only a transaction is longer.
+	maxRequestFrame   = wire.MaxTransactionBytes + 1<<20
+	maxResponseFrame  = wire.MaxOutcomeBytes + 2<<20
+	maxPeerFrame      = 64 << 20
 
 	readBufferBytes = 32 << 10
 )
@@ -111,7 +113,7 @@ func (f *frames) free() {
 		f.payer.Hold(-f.paid)
 		f.payer, f.paid = nil, 0
 	}
-	if cap(f.buf) <= maxRequestFrame {
+	if cap(f.buf) <= usualRequestFrame {
 		f.buf, f.starts = f.buf[:0], f.starts[:0]
 		framePool.Put(f)
 	}

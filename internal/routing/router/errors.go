@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -43,6 +44,19 @@ func (e *callError) Error() string {
 	return text
 }
 
+// Reason returns the text of a call's error without its outcome, for a caller that gives its own.
+func Reason(err error) string {
+	return strings.TrimPrefix(strings.TrimPrefix(err.Error(), ErrNotApplied.Error()+": "), ErrUnknown.Error()+": ")
+}
+
+// OfRead returns a call's error for a caller who knows that its write changes nothing, as a transaction of reads does.
+func OfRead(err error) error {
+	if e, ok := err.(*callError); ok {
+		return &callError{outcome: ErrNotApplied, cause: e.cause, lastErr: e.lastErr}
+	}
+	return err
+}
+
 // Unwrap leaves out the lastErr, so that a dial's timeout cannot pass for the caller's.
 func (e *callError) Unwrap() []error {
 	overloaded := e.lastErr == errNoCredit && e.outcome == ErrNotApplied
@@ -72,6 +86,9 @@ type refusal struct {
 func (r refusal) Error() string {
 	if r.code == wire.Unavailable && r.detail != "" {
 		return fmt.Sprintf("%v does not serve %v: %s", r.node, r.id, r.detail)
+	}
+	if r.code == wire.Locked && r.detail != "" {
+		return fmt.Sprintf("%v says of %v that %s", r.node, r.id, r.detail)
 	}
 	text := fmt.Sprintf(refusalText(r.code), r.node, r.id)
 	if r.detail != "" {

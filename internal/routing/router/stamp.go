@@ -23,7 +23,7 @@ func (c *call) needsStamp() bool {
 	if c.chained != nil {
 		return c.chained.chain.NeedsStamp(c.home.id)
 	}
-	return c.open == 0 && c.req.Op.Writes()
+	return c.open == 0 && c.req.Op.Remembered()
 }
 
 // askClock leaves the call waiting for a reading of its range's clock. Unlocks.

@@ -112,3 +112,7 @@ func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 		}
 	}
 }
+
+func (stuckDisk) TryVersion(*wire.Request, []byte, clock.Time) (wire.Response, replica.Lookup) {
+	return wire.Response{}, replica.Uncached
+}

@@ -38,6 +38,11 @@ func (inc *incarnation) warning() string {
 	if inc.witness.failing.Load() {
 		texts = append(texts, "it cannot save sightings.json, so it cannot end the doubt about a peer that reboots; see its log")
 	}
+	if h := inc.host.Load(); h != nil {
+		if text := h.lockWarning(); text != "" {
+			texts = append(texts, text)
+		}
+	}
 	return strings.Join(texts, "; ")
 }
 

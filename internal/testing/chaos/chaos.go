@@ -158,6 +158,7 @@ func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (er
 	r.load.stop()
 	r.verify(ctx)
 	r.load.readEverything(ctx)
+	r.judgeTransactions(ctx)
 	return nil
 }
 

@@ -49,10 +49,13 @@ var faults = []fault{
 	{"drain", (*run).drain},
 }
 
+// nameable has those, and the faults that a run has only if it names them.
+var nameable = append(slices.Clip(faults), fault{"kill-coordinator", (*run).killCoordinator})
+
 // FaultNames lists what Options.Faults can name.
 func FaultNames() []string {
-	names := make([]string, len(faults))
-	for i, f := range faults {
+	names := make([]string, len(nameable))
+	for i, f := range nameable {
 		names[i] = f.name
 	}
 	return names
@@ -67,7 +70,7 @@ func chooseFaults(names []string) (deck []fault, err error) {
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultNames(), ", "))
 		}
-		deck = append(deck, faults[i])
+		deck = append(deck, nameable[i])
 	}
 	return deck, nil
 }

@@ -64,7 +64,9 @@ func (d nativeFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 			if err != nil {
 				return err
 			}
-			op.Pairs = append(op.Pairs, lincheck.Pair{Key: string(p.Key), Value: shorten(string(p.Value))})
+			if !isTransactionKey(string(p.Key)) { // Only the last scan reaches those.
+				op.Pairs = append(op.Pairs, lincheck.Pair{Key: string(p.Key), Value: shorten(string(p.Value))})
+			}
 		}
 	}
 	op.Code = code(ok)

@@ -14,6 +14,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/lincheck"
+	"github.com/drover-kv/drover/internal/testing/txncheck"
 )
 
 // There are four kinds of key besides those of pipelines and those that expire, interleaved so that every range has some.
@@ -69,6 +70,8 @@ type load struct {
 		inFlight atomic.Int32
 		lastSeen atomic.Pointer[string]
 	}
+	transactions *txncheck.Workload
+
 	probes  []*probe
 	knocks  []*probe     // Their attempts overlap, and are added under mu.
 	healthy []period     // When status said so.
@@ -80,7 +83,7 @@ type load struct {
 }
 
 func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.Rand) (*load, error) {
-	l := &load{world: w, record: record}
+	l := &load{world: w, record: record, transactions: txncheck.NewWorkload(transactionPrefixes)}
 	for range goClients {
 		c, err := client.Dial(ctx, w.cluster.Addrs())
 		if err != nil {
@@ -110,6 +113,14 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 		p := &probe{key: watched(i), frontend: noSlot}
 		l.probes = append(l.probes, p)
 		l.tasks.Go(func() { l.watch(ctx, running, p, l.native[i%goClients]) })
+	}
+	for i, prefix := range transactionPrefixes {
+		p := &probe{key: prefix + "~", frontend: noSlot}
+		l.probes = append(l.probes, p)
+		l.tasks.Go(func() { l.watch(ctx, running, p, l.native[i%goClients]) })
+	}
+	for i := range transactors {
+		l.tasks.Go(func() { l.keepTransacting(ctx, running, i) })
 	}
 	for i := range pipelinedKeys {
 		l.tasks.Go(func() { l.keepPiping(ctx, running, i) })

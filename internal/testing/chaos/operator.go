@@ -62,7 +62,7 @@ func (r *run) bootstrap(ctx context.Context) error {
 					return err
 				}
 			}
-			_, err := c.Split(ctx, splits)
+			_, err := c.Split(ctx, append(splits, transactionSplits...))
 			return err
 		})
 		return why == nil || r.failed()

@@ -13,6 +13,7 @@ type Promise string
 const (
 	Durable      Promise = "nothing acknowledged is lost, reordered or applied twice"
 	Linearizable Promise = "each key's history is linearizable, and none expires early or comes back"
+	Serializable Promise = "transactions are whole and strictly serializable, and a bank keeps its total"
 	Available    Promise = "a range that can reach its majorities answers in time"
 	Refuses      Promise = "a range that cannot refuses with a retryable error"
 	StepsDown    Promise = "a leader that cannot reach its majorities steps down"
@@ -26,7 +27,7 @@ const (
 )
 
 // Promises lists those that every run checks.
-var Promises = []Promise{Durable, Linearizable, Expires, Available, Refuses, StepsDown, Sheds, Fenced, Heals, Truthful, Survives}
+var Promises = []Promise{Durable, Linearizable, Serializable, Expires, Available, Refuses, StepsDown, Sheds, Fenced, Heals, Truthful, Survives}
 
 // A Violation is one breach of a promise, at times counted from the run's start.
 type Violation struct {
@@ -52,7 +53,7 @@ type Result struct {
 	Answered, NotApplied, Unknown int
 	DirectReads, WithoutMajority  int
 	CutOffRefusals, SurgeWrites   int
-	ExpiredKeys                   int
+	ExpiredKeys, Transactions     int
 	LongSilences, HealthyStatuses int
 	LongestSilenceDespiteMajority time.Duration
 }
@@ -64,7 +65,7 @@ func (r Result) String() string {
 	fmt.Fprintf(&b, "Requests: %d answered, %d not applied, %d unknown; %d read straight from a node, %d judged without a majority.\n",
 		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.WithoutMajority)
 	fmt.Fprintf(&b, "Refusals by a replica that was cut off from its majority: %d. Writes in a surge with no other fault: %d.\n", r.CutOffRefusals, r.SurgeWrites)
-	fmt.Fprintf(&b, "Keys that were seen to expire: %d.\n", r.ExpiredKeys)
+	fmt.Fprintf(&b, "Keys that were seen to expire: %d. Transactions that committed: %d.\n", r.ExpiredKeys, r.Transactions)
 	fmt.Fprintf(&b, "Status said healthy %d times, which were held against %d silences of over %v.\n", r.HealthyStatuses, r.LongSilences, noticeWithin)
 	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
 	b.WriteString(r.Verdicts(Promises...))
@@ -79,6 +80,8 @@ func (r Result) judged(p Promise) bool {
 	switch p {
 	case Expires:
 		return r.ExpiredKeys > 0
+	case Serializable:
+		return r.Transactions > 0
 	case Refuses:
 		return r.WithoutMajority > 0
 	case StepsDown:

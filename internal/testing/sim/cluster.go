@@ -45,12 +45,17 @@ type cluster struct {
 	badPages   bool       // See RunWithBadPages.
 	inShards   sync.Mutex // Guards what shards reach of the cluster.
 
-	ledger     ledger
-	operations []*operation
-	pipelines  []*pipeline
-	expiring   bool // Some request has had a time to live.
-	counts     Counts
-	watch      func(moment)
+	ledger       ledger
+	operations   []*operation
+	pipelines    []*pipeline
+	transactions *transactor // See RunWithTransactions.
+	misrouted    struct {    // If set, the replica that gets every wire.Ask, even if it is cut off.
+		Range ranges.RangeID
+		Node  ranges.NodeID
+	}
+	expiring bool // Some request has had a time to live.
+	counts   Counts
+	watch    func(moment)
 
 	trace  io.Writer
 	digest uint64

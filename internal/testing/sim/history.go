@@ -23,7 +23,9 @@ func (c *cluster) checkHistory() {
 	var ops []lincheck.Op
 	writes, expiring := map[wire.WriteID]*operation{}, map[string][]expiringWrite{}
 	for _, op := range c.operations {
-		if needsExpiry(&op.req) {
+		if isTransactionKey(op.req.Key) {
+			continue
+		} else if needsExpiry(&op.req) {
 			expiring[string(op.req.Key)] = nil
 		}
 		if op.req.Op.Writes() {
@@ -38,7 +40,7 @@ func (c *cluster) checkHistory() {
 				c.checkTimeLeft(op, s.resp.Number)
 			} else if s.resp != nil && s.resp.Code.Final() {
 				read := lincheck.Begin(op.id, &op.req, s.from)
-				read.Finish(s.resp, s.until)
+				read.Finish(withoutTransactionKeys(s.resp), s.until)
 				ops = append(ops, read)
 			}
 		}
@@ -72,7 +74,7 @@ func (c *cluster) checkHistory() {
 		ops = append(ops, c.explainExpiry(key, expiring[key], ops[:reads])...)
 	}
 	for _, op := range c.operations {
-		if op.req.Op.Writes() && !applied[op] && op.firstAnswer() != nil {
+		if op.req.Op.Writes() && !applied[op] && op.firstAnswer() != nil && !isTransactionKey(op.req.Key) {
 			c.violated(Durable, "%s was acknowledged, but no log applies it", describeRequest(&op.req))
 		}
 	}
@@ -147,6 +149,7 @@ func (l *ledger) replay() (effects []effect) {
 		}
 		for i := state.Applied + 1; i <= r.last; i++ {
 			e := r.entries[i]
+			state.Applied, state.AppliedTerm = i, ranges.Term(e.GetTerm())
 			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
 				continue
 			}
@@ -198,7 +201,7 @@ func replayWrites(effects []effect, state *statemachine.State, writes statemachi
 		before[string(w.Key)] = values[string(w.Key)]
 		changes := slices.ContainsFunc(batch.Ops, func(op engine.Op) bool { return op.Kind == engine.PutData || op.Kind == engine.DeleteData })
 		saves := !chains && slices.ContainsFunc(batch.Ops, func(op engine.Op) bool { return op.Kind == engine.PutRecord })
-		if w.Op != wire.OrderedGet && (changes || saves && result.Code != wire.TooLong || result.Code.Final() && !judged[w.ID]) {
+		if w.Op != wire.OrderedGet && !w.Op.OfTransaction() && !isTransactionKey(w.Key) && (changes || saves && result.Code != wire.TooLong || result.Code.Final() && !judged[w.ID]) {
 			resp := wire.Response{Code: result.Code, Number: result.Number, Value: result.Value}
 			if w.Options.Room == 0 || result.Number != wire.AsSeen {
 				held = nil

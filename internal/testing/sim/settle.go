@@ -24,6 +24,8 @@ const (
 func (c *cluster) finish(keys [][]byte) {
 	c.await(c.commandPending, c.untidy, c.uneven)
 	c.await(c.unswept) // Before anything reads the keys.
+	c.transactions.check()
+	c.await(c.unresolved)
 	c.readAll(keys)
 	c.checkChecksums()
 	if c.profile.sessionBudget != 0 { // In every run, the wait would cost too much.

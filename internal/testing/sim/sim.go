@@ -27,6 +27,7 @@ type Promise string
 
 const (
 	Linearizable Promise = "linearizable" // Each key acts as one register, and each write applies once.
+	Serializable Promise = "serializable" // Transactions and plain calls take effect one at a time, in an order that real time allows.
 	Durable      Promise = "durable"      // What is acknowledged or voted is on a majority's disks.
 	OneLeader    Promise = "one-leader"   // A term has one leader, and a key one server.
 	Equal        Promise = "equal"        // Replicas agree on entries, descriptors and data.
@@ -92,6 +93,7 @@ func (c *cluster) play() {
 	}
 	c.chooseWildClock()
 	load := c.startWorkload()
+	c.transactions.start(load)
 	enemy := c.startNemesis(load)
 	stopOperator := c.startOperator()
 	c.startStaleNews()
@@ -103,6 +105,7 @@ func (c *cluster) play() {
 		c.tracef("LULL with %d faults", len(enemy.active))
 		c.noisy = false
 		stopWatching := c.watchStatus()
+		c.transactions.checkUnlocks()
 		c.checkAvailable()
 		c.runFor(c.profile.lull)
 		c.checkAvailable()

@@ -28,6 +28,7 @@ var (
 	withCopies = flag.Bool("copies", false, "the seed is one of TestCopies")
 	badPages   = flag.Bool("bad-pages", false, "the seed is one of TestBadPages")
 	underLoad  = flag.String("load", "", "the seed is one of this scene of TestLoad")
+	withTxns   = flag.Bool("transactions", false, "the seed is one of TestTransactions")
 )
 
 // rareStates are those that a large run must reach, or it shows little.
@@ -117,7 +118,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -load SCENE for one of TestLoad, or -bad-pages for one of TestBadPages")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -transactions for one of TestTransactions, -load SCENE for one of TestLoad, or -bad-pages for one of TestBadPages")
 		return
 	}
 	for _, name := range rareStates {
@@ -160,6 +161,8 @@ func TestReplay(t *testing.T) {
 		run = RunWithCopies
 	} else if *badPages {
 		run = RunWithBadPages
+	} else if *withTxns {
+		run = RunWithTransactions
 	} else if *underLoad != "" {
 		run = scenes[slices.IndexFunc(scenes, func(s scene) bool { return s.name == *underLoad })].run
 	}

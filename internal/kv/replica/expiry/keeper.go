@@ -140,15 +140,23 @@ func (k *Keeper) StampLead(req *wire.Request) time.Duration {
 
 // NoteWrite must precede the proposal, at now, of each write. It may propose a marker, which it draws from random.
 func (k *Keeper) NoteWrite(req *wire.Request, now clock.Time, random *rand.Rand) {
-	if ttl := req.Options.TTL; ttl > 0 {
-		k.ensureMarker(random)
-		k.lastDeadline = k.Last + 1
-		if k.dues != nil {
-			k.dues.add(statemachine.Deadline(k.origin.Estimate(now), ttl))
-		}
+	if req.Options.TTL > 0 || k.sweep != nil || req.Op.OfTransaction() {
+		k.noteKeys(req, now, random)
 	}
-	if k.State.Marked() && k.sweep != nil {
-		k.sweep.noteWrite(req, k.origin.Estimate(now))
+}
+
+func (k *Keeper) noteKeys(req *wire.Request, now clock.Time, random *rand.Rand) {
+	for key, deadline := range k.State.Touches(req, k.origin.Estimate(now)) {
+		if deadline != 0 {
+			k.ensureMarker(random)
+			k.lastDeadline = k.Last + 1
+			if k.dues != nil {
+				k.dues.add(deadline)
+			}
+		}
+		if k.sweep != nil && !(mutant.On("sweep-misses-a-commit") && req.Op == wire.Resolve) {
+			k.sweep.noteWrite(key, deadline)
+		}
 	}
 }
 

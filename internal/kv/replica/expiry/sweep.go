@@ -107,13 +107,13 @@ func (k *Keeper) maySweep() bool {
 	return !k.host.Splitting() && (k.host.GivenUp() <= k.State.Applied || mutant.On("sweep-misses-write-given-up"))
 }
 
-// noteWrite tells s of a write whose entry leaves the range's clock at now.
-func (s *sweep) noteWrite(req *wire.Request, now time.Duration) {
+// noteWrite tells s of a write that may give key a deadline, unless that is zero.
+func (s *sweep) noteWrite(key []byte, deadline time.Duration) {
 	if s.written != nil {
-		s.written[string(req.Key)] = struct{}{}
+		s.written[string(key)] = struct{}{}
 	}
-	if ttl := req.Options.TTL; ttl > 0 && !mutant.On("sweep-misses-new-deadline") {
-		s.left.Add(statemachine.Deadline(now, ttl))
+	if deadline != 0 && !mutant.On("sweep-misses-new-deadline") {
+		s.left.Add(deadline)
 	}
 	s.left.AtLeast--
 }
@@ -131,8 +131,10 @@ func (k *Keeper) BeginPiece(unapplied iter.Seq2[*wire.Request, clock.Time]) (p *
 	}
 	s.written = map[string]struct{}{}
 	for req, at := range unapplied {
-		if !mutant.On("sweep-misses-write-in-flight") {
-			s.noteWrite(req, k.origin.Estimate(at))
+		for key, deadline := range k.State.Touches(req, k.origin.Estimate(at)) {
+			if !mutant.On("sweep-misses-write-in-flight") {
+				s.noteWrite(key, deadline)
+			}
 		}
 	}
 	p = &Piece{Span: ranges.Span{Start: s.next, End: s.span.End}, of: s, decoder: k.State.Decoder(), dues: dues{from: k.dues.from}}

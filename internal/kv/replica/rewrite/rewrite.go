@@ -96,6 +96,12 @@ func (w *Ledger) AddTo(d *Draft, req *wire.Request) {
 		d.growth += int64(len(req.Value))
 	}
 	switch {
+	case req.Op.OfTransaction():
+		whole := min(statemachine.WholeValues(req), MaxWholeValues)
+		if whole > statemachine.MostWholeValues {
+			whole = MaxWholeValues // It ends the entry, and so shares its room with no other.
+		}
+		share = max(share, whole*view.MaxEntryBytes/MaxWholeValues)
 	case statemachine.NeedsWhole(req.Op, req.Options):
 		d.bytes += w.expectedBytes(d, req.Key)
 		share = max(share, view.MaxEntryBytes/MaxWholeValues)

@@ -1,0 +1,256 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+)
+
+// The limits of a transaction. They leave room for the largest command of the Redis port.
+const (
+	MaxTransactionItems = 1 << 15                         // Conditions and steps together.
+	MaxTransactionBytes = 16<<20 + 40*MaxTransactionItems // Of its encoding.
+	MaxOutcomeBytes     = 32 << 20                        // Of the values that it reads.
+
+	// MaxBytesOnOneKey bounds the conditions and steps on each key, which must share an entry.
+	MaxBytesOnOneKey = 3 << 20
+)
+
+// A Test is what a Condition asks of its key.
+type Test uint8
+
+const (
+	Absent Test = iota + 1
+	Present
+	Equal     // It holds Value.
+	HasDigest // It holds a value whose Digest is Value.
+	AtLeast   // It holds a decimal int64 of at least Number. A missing key counts as 0.
+	AtMost
+	Untouched // Nothing has changed it since a Get with Watch answered Number. It may fail although nothing has.
+
+	testLimit
+)
+
+// A Condition must hold before a transaction's first step, or none is taken.
+type Condition struct {
+	Place      uint32 // In the client's list, of which a range may get only a part. The coordinator sets it.
+	Test       Test
+	Key, Value []byte
+	Number     int64
+}
+
+// A Step is a Get or a write within a transaction. Its other fields are those of a Request.
+type Step struct {
+	Place                uint32 // As in Condition.
+	Op                   Op
+	Key, Value, Expected []byte
+	Delta                int64
+	Options              Options
+}
+
+// StepOf returns the step that does what q does.
+func StepOf(q *Request) Step {
+	return Step{Op: q.Op, Key: q.Key, Value: q.Value, Expected: q.Expected, Delta: q.Delta, Options: q.Options}
+}
+
+// A Transaction is the Value of a Commit. If all its conditions hold, its steps are taken in order, at one instant.
+// A step whose own condition does not hold, such as a PutIfAbsent, has the outcome No and stops no other.
+//
+// The answer is one of these:
+//   - OK, with a Value for ReadOutcomes.
+//   - No, with the place of a condition that did not hold as its Number.
+//   - NotInteger, with the place of such an Increment. Nothing has changed.
+type Transaction struct {
+	Conditions []Condition
+	Steps      []Step
+
+	// Lenient makes NotInteger the outcome of its own step only, as in Redis.
+	Lenient bool
+}
+
+// Request returns the Commit of t, which must not be empty. The range of its first step's key coordinates it.
+func (t *Transaction) Request() Request {
+	q := Request{Op: Commit, Value: t.Append(nil)}
+	for q.Key = range t.Keys() {
+		break
+	}
+	return q
+}
+
+// Keys yields the key of each step, and then of each condition.
+func (t *Transaction) Keys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for i := range t.Steps {
+			if !yield(t.Steps[i].Key) {
+				return
+			}
+		}
+		for i := range t.Conditions {
+			if !yield(t.Conditions[i].Key) {
+				return
+			}
+		}
+	}
+}
+
+// Changes reports whether any step is a write.
+func (t *Transaction) Changes() bool {
+	return slices.ContainsFunc(t.Steps, func(s Step) bool { return s.Op != Get })
+}
+
+// Bytes bounds the length of c's encoding.
+func (c *Condition) Bytes() int { return len(c.Key) + len(c.Value) + 20 }
+
+// Bytes bounds the length of s's encoding.
+func (s *Step) Bytes() int { return len(s.Key) + len(s.Value) + len(s.Expected) + 36 }
+
+// Bytes bounds the length of t's encoding.
+func (t *Transaction) Bytes() int {
+	bytes := 8
+	t.weigh(func(_ []byte, more int) { bytes += more })
+	return bytes
+}
+
+func (t *Transaction) weigh(add func(key []byte, bytes int)) {
+	for i := range t.Conditions {
+		add(t.Conditions[i].Key, t.Conditions[i].Bytes())
+	}
+	for i := range t.Steps {
+		add(t.Steps[i].Key, t.Steps[i].Bytes())
+	}
+}
+
+// Check reports why t cannot be carried out, if it cannot.
+func (t *Transaction) Check() error {
+	if n := len(t.Conditions) + len(t.Steps); n > MaxTransactionItems {
+		return fmt.Errorf("transaction of %d conditions and operations is over the limit of %d", n, MaxTransactionItems)
+	}
+	for _, c := range t.Conditions {
+		if c.Test < Absent || c.Test >= testLimit {
+			return fmt.Errorf("unknown condition %d", c.Test)
+		}
+		if err := (&Request{Op: Put, Key: c.Key, Value: c.Value}).CheckSizes(); err != nil {
+			return err
+		}
+	}
+	for _, s := range t.Steps {
+		const allowed = KeepTTL | ReturnOld | ReturnTTL | IfNoTTL | IfTTL | IfLater | IfSooner | IfPresent | KeysOnly
+		if s.Op == Scan || s.Op == OrderedGet || s.Op >= SetGate || s.Options.Flags&^allowed != 0 || s.Options.Room != 0 {
+			return fmt.Errorf("operation %d cannot be part of a transaction, or not with its options", s.Op)
+		}
+		if err := (&Request{Op: s.Op, Key: s.Key, Value: s.Value, Expected: s.Expected, Options: s.Options}).CheckSizes(); err != nil {
+			return err
+		}
+	}
+	return t.checkBytes()
+}
+
+func (t *Transaction) checkBytes() (err error) {
+	if bytes := t.Bytes(); bytes > MaxTransactionBytes {
+		return fmt.Errorf("transaction of %d bytes is over the limit of %d", bytes, MaxTransactionBytes)
+	} else if bytes <= MaxBytesOnOneKey {
+		return nil
+	}
+	onKey := map[string]int{}
+	t.weigh(func(key []byte, bytes int) {
+		onKey[string(key)] += bytes
+		if onKey[string(key)] > MaxBytesOnOneKey {
+			err = fmt.Errorf("a transaction may have at most %d bytes of conditions and operations on one key", MaxBytesOnOneKey)
+		}
+	})
+	return err
+}
+
+// checkCommit is CheckSizes for the Value of a Commit.
+func (q *Request) checkCommit() error {
+	r := codec.NewReader(q.Value)
+	t := ReadTransaction(r)
+	if r.Close() != nil || len(t.Conditions)+len(t.Steps) == 0 {
+		return errors.New("the transaction is empty or malformed")
+	}
+	return t.Check()
+}
+
+// Append appends t's encoding to b.
+func (t *Transaction) Append(b []byte) []byte {
+	b = codec.AppendCount(codec.AppendBool(slices.Grow(b, t.Bytes()), t.Lenient), len(t.Conditions))
+	for _, c := range t.Conditions {
+		b = codec.AppendUint(codec.AppendUint(b, c.Place), c.Test)
+		b = codec.AppendInt(codec.AppendBytes(codec.AppendBytes(b, c.Key), c.Value), c.Number)
+	}
+	b = codec.AppendCount(b, len(t.Steps))
+	for _, s := range t.Steps {
+		b = s.Options.Append(codec.AppendUint(codec.AppendUint(b, s.Place), s.Op))
+		b = codec.AppendInt(codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, s.Key), s.Value), s.Expected), s.Delta)
+	}
+	return b
+}
+
+// ReadTransaction reads a transaction, whose slices alias the input. It is left to Check to find fault with it.
+func ReadTransaction(r *codec.Reader) Transaction {
+	count := func() int {
+		n := r.Count()
+		if n > MaxTransactionItems {
+			r.Fail()
+			return 0
+		}
+		return n
+	}
+	t := Transaction{Lenient: r.Bool(), Conditions: make([]Condition, count())}
+	for i := range t.Conditions {
+		t.Conditions[i] = Condition{Place: codec.Uint[uint32](r), Test: codec.Uint[Test](r), Key: readBytes(r), Value: readBytes(r), Number: r.Int()}
+	}
+	t.Steps = make([]Step, count())
+	for i := range t.Steps {
+		t.Steps[i] = Step{
+			Place: codec.Uint[uint32](r), Op: codec.Uint[Op](r), Options: ReadOptions(r),
+			Key: readBytes(r), Value: readBytes(r), Expected: readBytes(r), Delta: r.Int(),
+		}
+	}
+	return t
+}
+
+// ReadsTooMuch is the answer to a transaction that passes MaxOutcomeBytes.
+func ReadsTooMuch() Response {
+	return Response{Code: Invalid, Detail: fmt.Sprintf("the values read would be longer than %d MiB; ask for fewer keys", MaxOutcomeBytes>>20)}
+}
+
+// An Outcome is what a step would have been answered as a request of its own.
+type Outcome struct {
+	Code   Code
+	Number int64
+	Value  []byte
+}
+
+// AppendOutcome appends the outcome of the step at a place. Outcomes may come in any order, and a plain OK takes no room.
+func AppendOutcome(b []byte, place uint32, o Outcome) []byte {
+	switch {
+	case o.Number != 0 || len(o.Value) > 0:
+		b = codec.AppendUint(b, place<<3|uint32(o.Code)<<1|1)
+		return codec.AppendBytes(codec.AppendInt(b, o.Number), o.Value)
+	case o.Code != OK:
+		return codec.AppendUint(b, place<<3|uint32(o.Code)<<1)
+	}
+	return b
+}
+
+// ReadOutcomes returns the outcome of each of a transaction's steps. Their values alias b.
+func ReadOutcomes(b []byte, steps int) ([]Outcome, error) {
+	outcomes, r := make([]Outcome, steps), codec.NewReader(b)
+	for r.More() {
+		head := codec.Uint[uint32](r)
+		o := Outcome{Code: Code(head >> 1 & 3)}
+		if head&1 != 0 {
+			o.Number, o.Value = r.Int(), readBytes(r)
+		}
+		if place := int(head >> 3); place < steps {
+			outcomes[place] = o
+		} else {
+			r.Fail()
+		}
+	}
+	return outcomes, r.Close()
+}

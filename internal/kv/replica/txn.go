@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/replica/txn"
+)
+
+// txnHost connects a replica to package txn, and is a leader's txn.Host.
+type txnHost Replica
+
+func (h *txnHost) Wake()                      { (*Replica)(h).Wake() }
+func (h *txnHost) RangeEnd(key []byte) string { return h.env.RangeEnd(key) }
+
+func (h *txnHost) Call(req wire.Request, timeout time.Duration, done func(wire.Response)) {
+	h.env.Call(req, timeout, done)
+}
+
+func (h *txnHost) Answer(c txn.Call, resp wire.Response) {
+	if c.Own {
+		c.Reply(resp)
+	} else {
+		h.env.Reply(c.Req, c.Reply, resp)
+	}
+}
+
+func (h *txnHost) SessionsHaveRoom() bool {
+	return !h.env.Sessions.Swells(h.lead.Followers, h.sessionBytes, &wire.Request{Options: wire.Options{Room: wire.MaxValueBytes}})
+}
+
+// desk returns that of a leader which serves, and opens it if need be.
+func (h *txnHost) desk() *txn.Desk {
+	if h.lead.desk == nil {
+		h.lead.desk = txn.NewDesk(&h.lead.Leader, h, &h.env.Transactions)
+		h.Wake()
+	}
+	return h.lead.desk
+}
+
+// takesWrite reports whether the desk has taken a call that was about to be proposed. It then leaves the replica's queue.
+func (h *txnHost) takesWrite(c call) bool {
+	if h.lead.desk == nil && !c.req.Op.OfTransaction() {
+		return false
+	}
+	return h.offer(c, h.desk().TakesWrite)
+}
+
+// takesRead is takesWrite for a read that was about to be served. If not, it prepares for what c's options ask.
+func (h *txnHost) takesRead(c *call) bool {
+	if h.lead.desk != nil && h.offer(*c, h.lead.desk.TakesRead) {
+		return true
+	}
+	if c.req.Options.Has(wire.ReturnVersion) {
+		h.reader.counted.Store(uint64(txn.TenureOf(&h.Own)))
+	}
+	if c.req.Options.Has(wire.Watch) {
+		number, reply := h.desk().Watch(c.req.Key), c.reply
+		c.reply = func(resp wire.Response) {
+			resp.Number = number
+			reply(resp)
+		}
+	}
+	return false
+}
+
+func (h *txnHost) offer(c call, takes func(txn.Call) bool) bool {
+	q, bytes := h.calls.queueOf(c), c.bytes()
+	h.calls.count(q, c, -bytes) // First, since the desk may answer it or change it.
+	taken := takes(txn.Call{Req: c.req, Reply: c.reply, Waited: c.waited, Own: c.own})
+	if !taken {
+		h.calls.count(q, c, c.bytes())
+	}
+	return taken
+}
+
+// queue puts the desk's calls at the heads of the replica's queues. They have been admitted before, or hold locks.
+func (h *txnHost) queue(calls []txn.Call) {
+	if len(calls) == 0 {
+		return
+	}
+	cs := &h.calls
+	reads, writes := cs.reads.calls, cs.writes.calls
+	cs.reads.calls, cs.writes.calls = nil, nil
+	for _, from := range calls {
+		c := call{req: from.Req, reply: from.Reply, arrived: h.env.Now(), mark: h.Peers.Mark(), waited: from.Waited, own: from.Own}
+		q := cs.queueOf(c)
+		q.calls = append(q.calls, c)
+		cs.count(q, c, c.bytes())
+	}
+	cs.reads.calls, cs.writes.calls = slices.Concat(cs.reads.calls, reads), slices.Concat(cs.writes.calls, writes)
+}
+
+// drive comes before a leader serves its queues.
+func (h *txnHost) drive() {
+	if h.lead.desk != nil || h.State.Transactions() != nil {
+		h.queue(h.desk().Drive())
+	}
+}
+
+// stepDown follows the end of the leadership l.
+func (h *txnHost) stepDown(l *leadership) {
+	h.reader.counted.Store(0)
+	h.reader.locks.Store(nil)
+	if l.desk != nil {
+		h.queue(l.desk.Close())
+	}
+}
+
+// write stores batch, and tells those who need to know of its keys and locks.
+func (h *txnHost) write(batch *engine.Batch) (seq engine.Seq) {
+	if h.reader.counted.Load() == 0 {
+		seq = h.env.Engine.Write(batch)
+	} else {
+		h.env.Transactions.Versions.Store(batch, &h.env.versionSlots, func() { seq = h.env.Engine.Write(batch) })
+	}
+	h.countBytes(h.State.Transactions().Bytes())
+	if h.lead != nil && h.lead.desk != nil {
+		h.lead.desk.Stored(batch)
+		h.publishLocks()
+	}
+	return seq
+}
+
+// publishLocks must come after a key's data is stored, before a Prepare is answered, and before a leader's first lease.
+func (h *txnHost) publishLocks() { h.reader.locks.Store(h.State.Transactions().Share()) }
+
+func (h *txnHost) countBytes(bytes int64) {
+	if bytes != h.intentBytes {
+		h.env.Transactions.Bytes.Add(bytes - h.intentBytes)
+		h.intentBytes = bytes
+	}
+}

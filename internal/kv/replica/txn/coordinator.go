@@ -1,0 +1,300 @@
+package txn
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
+)
+
+const (
+	// An attempt sends no further Prepare while it has this much unanswered.
+	maxOpenPrepares, maxOpenBytes = 256, 3 * maxPartBytes
+
+	// maxKeptBytes is the longest answer that a session keeps for a retry, while sessions have room.
+	maxKeptBytes = 64 << 10
+)
+
+// A coordinator carries out the Commits of which its range is the home.
+//
+// Invariant: an attempt of this term that is not in open has applied its Decide, or never will. The simulator's
+// histories check what that is for: that no transaction is torn.
+type coordinator struct {
+	*office
+	resolver *resolver
+
+	serial    uint64
+	open      map[uint64]*attempt
+	undecided []*attempt // Their Decides are in the log, and their clients have been told that the outcome is unknown.
+
+	// waryUntil is set when a range has not answered. Until then a Commit locks nothing before all its
+	// ranges have answered, or its retries would keep sound keys locked for as long as one range is down.
+	waryUntil clock.Time
+}
+
+// A run is a Commit, over all its attempts.
+type run struct {
+	call  Call
+	all   part
+	until clock.Time
+}
+
+// A manner is how an attempt goes about its parts.
+type manner uint8
+
+const (
+	probing  manner = iota // It sends them empty, only to see that their ranges answer.
+	together               // It sends them at once. The home's own needs no lock.
+	inOrder                // It sends them one by one, in the order of their keys, and so each may wait for a lock.
+)
+
+type attempt struct {
+	*run
+	id     intent.Attempt
+	manner manner
+
+	unsent     []part
+	single     bool // Only one Prepare is open at a time.
+	own        part // For the Decide.
+	ownIsLast  bool // No part has higher keys.
+	prepares   int  // Sent and not answered,
+	bytes      int  // and their size.
+	heardAt    clock.Time
+	verdict    intent.Verdict
+	place      uint32
+	outcomes   []byte
+	changing   []intent.Hold // Intents that a commit record must list.
+	unchanging []intent.Hold // For the others, a commit and an abort are the same.
+
+	voted   bool         // It takes no more votes.
+	decided ranges.Index // While it is undecided, an entry that is no earlier than its Decide.
+}
+
+func (co *coordinator) begin(c Call) {
+	// A refusal must reach the client before its deadline, or it could not know that nothing was applied.
+	now := co.Now()
+	r := &run{call: c, all: sorted(intent.PartOf(wire.Commit, c.Req.Value).Part), until: now.Add(min(maxRun, c.Req.Deadline.Sub(now)/4*3))}
+	if now < co.waryUntil && !mutant.On("retries-keep-locking") {
+		co.attempt(r, probing)
+	} else {
+		co.attempt(r, together)
+	}
+}
+
+func (co *coordinator) attempt(r *run, m manner) {
+	co.serial++
+	desc := co.Desc()
+	a := &attempt{run: r, manner: m, heardAt: co.Now(), unsent: r.all.divide(desc.Span, co.host.RangeEnd)}
+	a.id = intent.Attempt{Home: desc.ID, Start: desc.Span.Start, Recovery: desc.Generation.Recovery(), Term: co.Term, Serial: co.serial}
+	for i, p := range slices.Backward(a.unsent) {
+		if last := i == len(a.unsent)-1; desc.Span.Contains(p.first()) && (last || m != inOrder) {
+			a.own, a.ownIsLast, a.unsent = p, last, slices.Delete(a.unsent, i, i+1)
+			break
+		}
+	}
+	a.single = m == inOrder || len(a.unsent) == 1
+	co.open[a.id.Serial] = a
+	co.advance(a)
+}
+
+// advance sends what may be sent, and goes on to the decision once all have voted.
+func (co *coordinator) advance(a *attempt) {
+	for len(a.unsent) > 0 && (a.prepares == 0 || !a.single && a.prepares < maxOpenPrepares && a.bytes < maxOpenBytes) {
+		left := a.until.Sub(co.Now())
+		if left <= 0 {
+			co.giveUp(a, refusal("the transaction could not lock its keys in time"))
+			return
+		}
+		p, m := a.unsent[0], intent.Prepare{Attempt: a.id, Waits: a.single}
+		if a.manner != probing {
+			m.Part = p.Transaction
+		}
+		req := wire.Request{Op: wire.Prepare, Key: bytes.Clone(p.first()), Value: m.Encode()}
+		hold, size := intent.Hold{First: string(p.first()), Last: string(p.last())}, len(req.Value)
+		a.unsent, a.prepares, a.bytes = a.unsent[1:], a.prepares+1, a.bytes+size
+		co.host.Call(req, left, func(resp wire.Response) {
+			a.prepares, a.bytes, a.heardAt = a.prepares-1, a.bytes-size, co.Now()
+			co.hear(a, p, hold, &resp)
+		})
+	}
+	switch {
+	case a.prepares > 0:
+	case a.manner == probing:
+		co.abort(a)
+		co.attempt(a.run, together)
+	default:
+		co.decide(a)
+	}
+}
+
+// hear takes the answer to the Prepare of p, which is valid only until the client has been answered.
+func (co *coordinator) hear(a *attempt, p part, hold intent.Hold, resp *wire.Response) {
+	vote, voted := intent.DecodeVote(resp.Value)
+	hold.Ticket = vote.Ticket
+	switch {
+	case a.voted && vote.Ticket != "":
+		co.resolver.abort(hold)
+		return
+	case a.voted:
+		return
+	case resp.Code != wire.OK || !voted:
+		co.lose(a, resp.Detail)
+		return
+	}
+	locked, rest := p.cutAt(vote.End)
+	if !rest.empty() { // The range has split.
+		a.unsent, hold.Last = slices.Insert(a.unsent, 0, rest), string(locked.last())
+	}
+	if vote.Changes {
+		a.changing = append(a.changing, hold)
+	} else if vote.Ticket != "" {
+		a.unchanging = append(a.unchanging, hold)
+	}
+	if vote.Verdict > a.verdict {
+		a.verdict, a.place = vote.Verdict, vote.Place
+	}
+	a.outcomes = append(a.outcomes, vote.Outcomes...)
+	switch {
+	case a.verdict == intent.Failed && mutant.On("failed-condition-not-logged"):
+		co.giveUp(a, wire.Response{Code: wire.No, Number: int64(a.place)})
+	case a.verdict == intent.Failed:
+		co.decide(a)
+	case a.verdict == intent.TooLong || len(a.outcomes) > intent.MaxOutcomeBytes:
+		co.giveUp(a, wire.ReadsTooMuch())
+	case a.verdict == intent.Stuck:
+		co.giveUp(a, refusal(stuckDetail))
+	case a.verdict == intent.Conflict:
+		co.abort(a)
+		co.attempt(a.run, inOrder)
+	default:
+		co.advance(a)
+	}
+}
+
+// lose gives up an attempt to which some range has given no vote.
+func (co *coordinator) lose(a *attempt, why string) {
+	co.waryUntil = co.Now().Add(stuckAfter)
+	co.giveUp(a, refusal("another range of the transaction did not take part: "+why))
+}
+
+func (co *coordinator) giveUp(a *attempt, resp wire.Response) {
+	co.abort(a)
+	co.host.Answer(a.call, resp)
+}
+
+// decide logs the outcome, under the client's ID. A condition that has failed is logged too, so that no retry can succeed after it.
+func (co *coordinator) decide(a *attempt) {
+	a.voted = true
+	d := intent.Decide{Prepare: intent.Prepare{Attempt: a.id}, Verdict: a.verdict, Place: a.place, Room: wire.MaxKeptValueBytes}
+	if a.verdict != intent.Failed {
+		d.Part, d.Waits, d.Holds = a.own.Transaction, a.ownIsLast || mutant.On("waits-while-holding-higher-keys"), a.changing
+		if a.all.Changes() && co.host.SessionsHaveRoom() { // What only reads can be run again.
+			d.Room = maxKeptBytes
+		}
+		d.Read = uint32(len(a.outcomes))
+		if d.Read <= d.Room {
+			d.Outcomes = a.outcomes
+		}
+	}
+	req := *a.call.Req
+	req.Op, req.Value = wire.Decide, d.Encode()
+	co.submit(&req, func(resp wire.Response) { co.conclude(a, resp) })
+}
+
+// conclude takes the answer to an attempt's Decide.
+func (co *coordinator) conclude(a *attempt, resp wire.Response) {
+	committed := resp.Code == wire.OK && resp.Number == intent.JustCommitted
+	switch {
+	case committed:
+		resp.Number, resp.Value = 0, append(a.outcomes, resp.Value...)
+		co.end(a, true)
+	case resp.Code == wire.Unknown && !mutant.On("slow-decision-aborted"):
+		a.decided, co.undecided = co.Last, append(co.undecided, a)
+	case resp.Code == wire.Locked && resp.Detail != stuckDetail && !co.closed && co.Now() < a.until:
+		co.abort(a)
+		co.attempt(a.run, inOrder)
+		return
+	case resp.Code == wire.Invalid:
+		resp = wire.ReadsTooMuch()
+		fallthrough
+	default:
+		co.abort(a)
+	}
+	co.host.Answer(a.call, resp)
+}
+
+// settle ends the undecided attempts whose Decides have been applied.
+func (co *coordinator) settle() {
+	for len(co.undecided) > 0 && co.undecided[0].decided <= co.State.Applied {
+		a := co.undecided[0]
+		co.undecided = slices.Delete(co.undecided, 0, 1)
+		co.end(a, len(a.changing) > 0 && co.State.Transactions().Committed(a.changing[0].Ticket))
+	}
+}
+
+func (co *coordinator) abort(a *attempt) { co.end(a, false) }
+
+// end frees the keys of an attempt whose outcome is known.
+func (co *coordinator) end(a *attempt, committed bool) {
+	a.voted = true
+	delete(co.open, a.id.Serial)
+	for _, h := range a.changing {
+		if committed {
+			co.resolver.commit(h)
+		} else {
+			co.resolver.abort(h)
+		}
+	}
+	for _, h := range a.unchanging {
+		co.resolver.abort(h)
+	}
+}
+
+// voting returns the attempts that still take votes, oldest first.
+func (co *coordinator) voting() (attempts []*attempt) {
+	for _, serial := range slices.Sorted(maps.Keys(co.open)) {
+		if a := co.open[serial]; !a.voted {
+			attempts = append(attempts, a)
+		}
+	}
+	return attempts
+}
+
+func (co *coordinator) review() {
+	for _, a := range co.voting() {
+		if co.Now().Sub(a.heardAt) >= maxSilence && len(a.changing)+len(a.unchanging) > 0 {
+			co.lose(a, "it has not answered")
+		}
+	}
+}
+
+// close hands back the Commits that have no Decide. The others are still answered by conclude.
+func (co *coordinator) close() {
+	for _, a := range co.voting() {
+		co.abort(a)
+		co.queued = append(co.queued, a.call)
+	}
+}
+
+// answer answers a wire.Ask. It needs no lease. This leader has applied an entry of its own term, and so every Decide
+// that an earlier term will ever apply. Those of its own term it knows.
+func (co *coordinator) answer(req *wire.Request) wire.Response {
+	ask, _ := intent.DecodeAsk(req.Value)
+	desc, id := co.Desc(), ask.Attempt
+	replaces := desc.Generation.Recovery() > id.Recovery && desc.Span.Contains([]byte(id.Start))
+	switch {
+	case co.State.Transactions().Committed(ask.Ticket):
+		return wire.Response{Value: intent.Resolve{Commit: []intent.Ticket{ask.Ticket}}.Encode()}
+	case replaces:
+	case desc.ID != id.Home && !mutant.On("parent-answers-for-its-part"):
+		return wire.Response{} // The home has split from this range, and this replica has yet to hear.
+	case id.Term > co.Term && !mutant.On("deposed-leader-aborts"), id.Term == co.Term && co.open[id.Serial] != nil:
+		return wire.Response{}
+	}
+	return wire.Response{Value: intent.Resolve{Abort: []intent.Ticket{ask.Ticket}}.Encode()}
+}

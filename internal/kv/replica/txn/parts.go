@@ -1,0 +1,97 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A part ends before it weighs maxPartBytes, with itemBytes more for each condition and step. So however large a
+// transaction is, its entries are about as long as that of the longest put, and take a few milliseconds to apply.
+const maxPartBytes, itemBytes = wire.MaxValueBytes, 256
+
+// A part is the conditions and steps on some neighbouring keys of a transaction, both in the order of their keys.
+type part struct{ wire.Transaction }
+
+// sorted returns all of t as one part. The steps on each key keep their order.
+func sorted(t wire.Transaction) part {
+	for i := range t.Conditions {
+		t.Conditions[i].Place = uint32(i)
+	}
+	for i := range t.Steps {
+		t.Steps[i].Place = uint32(i)
+	}
+	slices.SortStableFunc(t.Conditions, func(a, b wire.Condition) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(t.Steps, func(a, b wire.Step) int { return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.Place, b.Place)) })
+	return part{t}
+}
+
+func (p part) empty() bool { return len(p.Conditions)+len(p.Steps) == 0 }
+
+// first and last return the least and the greatest key of a part that is not empty.
+func (p part) first() []byte {
+	if len(p.Steps) == 0 || len(p.Conditions) > 0 && bytes.Compare(p.Conditions[0].Key, p.Steps[0].Key) < 0 {
+		return p.Conditions[0].Key
+	}
+	return p.Steps[0].Key
+}
+
+func (p part) last() []byte {
+	c, s := len(p.Conditions)-1, len(p.Steps)-1
+	if s < 0 || c >= 0 && bytes.Compare(p.Conditions[c].Key, p.Steps[s].Key) > 0 {
+		return p.Conditions[c].Key
+	}
+	return p.Steps[s].Key
+}
+
+// cut divides p at the first key that is beyond.
+func (p part) cut(beyond func(key []byte) bool) (before, rest part) {
+	c := sort.Search(len(p.Conditions), func(i int) bool { return beyond(p.Conditions[i].Key) })
+	s := sort.Search(len(p.Steps), func(i int) bool { return beyond(p.Steps[i].Key) })
+	before, rest = p, p
+	before.Conditions, before.Steps, rest.Conditions, rest.Steps = p.Conditions[:c], p.Steps[:s], p.Conditions[c:], p.Steps[s:]
+	return before, rest
+}
+
+// cutAt divides p at the end of a range.
+func (p part) cutAt(end string) (before, rest part) {
+	return p.cut(func(key []byte) bool { return end != "" && string(key) >= end })
+}
+
+// cutToSize divides p after as many keys as fit in maxPartBytes, and at least one.
+func (p part) cutToSize() (before, rest part) {
+	var last []byte
+	for left, weight := p, 0; !left.empty(); {
+		key := left.first()
+		before, left = left.cut(func(other []byte) bool { return !bytes.Equal(other, key) })
+		more := before.Bytes() + itemBytes*(len(before.Conditions)+len(before.Steps))
+		if weight > 0 && weight+more > maxPartBytes {
+			break
+		}
+		last, weight = key, weight+more
+	}
+	return p.cut(func(key []byte) bool { return bytes.Compare(key, last) > 0 })
+}
+
+// divide cuts p into parts that are each thought to lie in one range. None lies partly in home.
+func (p part) divide(home ranges.Span, rangeEnd func(key []byte) string) (parts []part) {
+	for !p.empty() {
+		end := home.End
+		if first := p.first(); !home.Contains(first) {
+			end = rangeEnd(first)
+			if string(first) < home.Start && (end == "" || end > home.Start) {
+				end = home.Start
+			}
+		}
+		var inRange, next part
+		for inRange, p = p.cutAt(end); !inRange.empty(); {
+			next, inRange = inRange.cutToSize()
+			parts = append(parts, next)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,236 @@
+package txn
+
+import (
+	"cmp"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
+)
+
+const (
+	// maxWaiters bounds the calls that wait for locks in one range.
+	maxWaiters = 1024
+
+	// maxRangeBytes is the size of a range's intents at which it takes no more. A snapshot holds them all in memory.
+	maxRangeBytes = 64 << 20
+
+	lockedDetail = "a transaction has locked the key"
+)
+
+// waiting holds back the calls that would meet a lock, outside the replica's queues, and lets them go on in the order
+// of their arrival. It goes by the locks as they will be at the end of the log. So a write follows the Resolve that frees its
+// key at once, and two attempts that want a key do not both reach the log.
+//
+// That only saves work and keeps turns fair: applying refuses whatever meets a lock.
+type waiting struct {
+	*office
+	resolver *resolver
+
+	waiters  []waiter
+	wanted   map[string]bool // The keys of the Prepares among them.
+	lookedAt ranges.Index    // The applied index when they were last let go, or zero if a Resolve has come since.
+	due      clock.Time      // When the first of them runs out of time.
+
+	claimed unapplied[string]        // The keys of Prepares.
+	ending  unapplied[intent.Ticket] // Of Resolves.
+
+	written     unapplied[string] // Kept for the entries after watchesFrom.
+	watchesFrom ranges.Index      // Zero until a key is watched.
+}
+
+type waiter struct {
+	Call
+	until clock.Time
+	lock  intent.Ticket // For a read, the one that it has met.
+}
+
+// takesRead holds a read until the lock that it finds is gone. It need not wait for a later one, which
+// leaves the data as it was at some moment since the read arrived.
+func (w *waiting) takesRead(c Call) bool {
+	in := w.State.Transactions().On(c.Req.Key)
+	switch {
+	case in == nil || c.Waited != 0 || mutant.On("read-passes-a-lock"):
+		return false
+	case w.resolver.isStuck(in):
+		w.refuse(c, intent.Stuck)
+	default:
+		w.hold(c, in.Ticket)
+	}
+	return true
+}
+
+func (w *waiting) takesWrite(c Call) bool {
+	switch req := c.Req; req.Op {
+	case wire.SetGate:
+	case wire.Resolve:
+		m, _ := intent.DecodeResolve(req.Value)
+		for _, ticket := range append(m.Commit, m.Abort...) {
+			w.ending.add(ticket)
+		}
+		if len(w.waiters) > 0 {
+			w.lookedAt = 0
+			w.host.Wake()
+		}
+	case wire.Prepare, wire.Decide:
+		if w.takesPart(c, intent.PartOf(req.Op, req.Value)) {
+			return true
+		}
+	default:
+		if verdict := w.lockOn(req.Key); verdict == intent.Stuck {
+			w.refuse(c, verdict)
+			return true
+		} else if verdict == intent.Conflict && !mutant.On("write-passes-a-lock") {
+			w.hold(c, "")
+			return true
+		}
+	}
+	if w.watchesFrom != 0 && c.Req.Op != wire.OrderedGet && c.Req.Op != wire.Prepare {
+		for key := range w.State.Touches(c.Req, 0) {
+			w.written.add(string(key))
+		}
+	}
+	return false
+}
+
+// lockOn returns what a write of key would meet at the end of the log: Sound, Conflict or Stuck.
+func (w *waiting) lockOn(key []byte) intent.Verdict {
+	switch in := w.State.Transactions().On(key); {
+	case w.claimed.count[string(key)] > 0:
+	case in == nil || w.ending.count[in.Ticket] > 0:
+		return intent.Sound
+	case w.resolver.isStuck(in):
+		return intent.Stuck
+	}
+	return intent.Conflict
+}
+
+func (w *waiting) takesPart(c Call, p intent.Prepare) bool {
+	locks, verdict, behind := c.Req.Op == wire.Prepare, intent.Sound, false
+	for key := range p.Part.Keys() {
+		verdict, behind = max(verdict, w.lockOn(key)), behind || w.wanted[string(key)]
+		if in := w.State.Transactions().On(key); in != nil && in.Attempt == p.Attempt && !mutant.On("prepare-waits-for-its-duplicate") {
+			p.Waits = false // The answer to the first has been lost, so nothing would end the wait.
+		}
+	}
+	if locks && behind && !w.hasLocks(p.Attempt) { // Otherwise those before it may be waiting for this very attempt.
+		verdict = max(verdict, intent.Conflict)
+	}
+	switch {
+	case verdict == intent.Stuck || verdict == intent.Conflict && !p.Waits:
+		w.refuse(c, verdict)
+		return true
+	case verdict == intent.Conflict:
+		if w.hold(c, "") && locks {
+			for key := range p.Part.Keys() {
+				w.wanted[string(key)] = true
+			}
+		}
+		return true
+	case locks && (w.State.Transactions().Bytes() > maxRangeBytes || w.node.MaxBytes != 0 && w.node.Bytes.Load() > w.node.MaxBytes):
+		w.host.Answer(c, wire.Response{Code: wire.Overloaded, Detail: "unfinished transactions hold too much memory"})
+		return true
+	case w.takesWatcher(c, &p):
+		return true
+	}
+	if locks {
+		for key := range p.Part.Keys() {
+			w.claimed.add(string(key))
+		}
+	}
+	return false
+}
+
+func (w *waiting) hasLocks(a intent.Attempt) bool {
+	for in := range w.State.Transactions().Intents() {
+		if in.Attempt == a {
+			return true
+		}
+	}
+	return false
+}
+
+// hold makes c wait, or refuses it if it cannot. It leaves its client the time to hear of that.
+func (w *waiting) hold(c Call, lock intent.Ticket) (waits bool) {
+	c.Waited = cmp.Or(c.Waited, w.Now())
+	until := c.Waited.Add(min(maxWait, c.Req.Deadline.Sub(c.Waited)/2))
+	if len(w.waiters) >= maxWaiters || w.Due(until) {
+		w.refuse(c, intent.Conflict)
+		return false
+	}
+	if len(w.waiters) == 0 {
+		w.wanted, w.lookedAt, w.due = map[string]bool{}, w.State.Applied, clock.Never
+	}
+	w.waiters, w.due = append(w.waiters, waiter{c, until, lock}), min(w.due, until)
+	return true
+}
+
+func (w *waiting) refuse(c Call, why intent.Verdict) {
+	switch {
+	case c.Req.Op == wire.Prepare:
+		w.host.Answer(c, wire.Response{Value: intent.Vote{Verdict: why}.Encode()})
+	case why == intent.Stuck:
+		w.host.Answer(c, refusal(stuckDetail))
+	default:
+		w.host.Answer(c, refusal(lockedDetail))
+	}
+}
+
+// drive lets the waiters go on if anything has changed. Writes that are still locked out come back, in the same order.
+func (w *waiting) drive() {
+	w.claimed.settle(w.Last, w.State.Applied)
+	w.ending.settle(w.Last, w.State.Applied)
+	w.written.settle(w.Last, w.State.Applied)
+	if len(w.waiters) == 0 || w.lookedAt == w.State.Applied && !w.Due(w.due) {
+		return
+	}
+	waiters, later := w.waiters, w.queued
+	w.waiters, w.wanted, w.queued = nil, nil, nil
+	for _, waiter := range waiters {
+		if in := w.State.Transactions().On(waiter.Req.Key); in != nil && in.Ticket == waiter.lock {
+			w.hold(waiter.Call, waiter.lock)
+		} else {
+			w.queued = append(w.queued, waiter.Call)
+		}
+	}
+	w.queued = append(w.queued, later...)
+}
+
+// unapplied is a set of things that are in the log, and not applied.
+type unapplied[K comparable] struct {
+	count map[K]int
+	order []placed[K]
+}
+
+type placed[K any] struct {
+	key K
+	at  ranges.Index // No earlier than its entry, or zero until the next settle.
+}
+
+// add adds what is about to be proposed.
+func (u *unapplied[K]) add(key K) {
+	if u.count == nil {
+		u.count = map[K]int{}
+	}
+	u.count[key]++
+	u.order = append(u.order, placed[K]{key: key})
+}
+
+// settle is called when all that was added has been proposed, and the log ends at last.
+func (u *unapplied[K]) settle(last, applied ranges.Index) {
+	for i := len(u.order) - 1; i >= 0 && u.order[i].at == 0; i-- {
+		u.order[i].at = last
+	}
+	for ; len(u.order) > 0 && u.order[0].at <= applied; u.order = u.order[1:] {
+		key := u.order[0].key
+		u.count[key]--
+		if u.count[key] == 0 {
+			delete(u.count, key)
+		}
+	}
+	if len(u.order) == 0 {
+		*u = unapplied[K]{}
+	}
+}

@@ -1,0 +1,138 @@
+// Package together reads several keys as of one instant, and usually without the log.
+//
+// It reads every key, and once all have answered, asks each for its version again. If none has changed, all
+// held their values at the moment between the two passes. Keys that keep changing are read by a transaction, which locks them.
+// Nothing here does I/O or reads a clock, so the Go client, the Redis port and the simulator drive the same code.
+package together
+
+import (
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	// tries is how often the two passes are made before the keys are locked.
+	tries = 2
+
+	// A pass keeps about windowBytes of answers in flight, and at most maxWindow requests.
+	windowBytes, maxWindow = 4 << 20, 512
+)
+
+// A Read is one such read. Its caller sets the exported fields, and then calls Begin.
+type Read struct {
+	Steps []wire.Step // Gets, with no option but wire.KeysOnly. There must be one at least.
+
+	// Start makes a request, and calls done once, on any goroutine. The error is nil exactly if the response is final.
+	Start func(req wire.Request, done func(wire.Response, error))
+
+	// Done is called once, with an outcome for each step if the response is OK. Otherwise that or the error is why there are none.
+	Done func([]wire.Outcome, wire.Response, error)
+
+	// ValueBytes is how long the values are expected to be, until some have been read.
+	ValueBytes int
+
+	mu       sync.Mutex
+	outcomes []wire.Outcome // With the versions as their numbers, until the end.
+	pass     int            // The even ones read, and the odd ones check.
+	next     int
+	open     int
+	bytes    int
+	changed  bool
+	sending  bool
+	failure  *wire.Response
+	err      error
+}
+
+// Begin starts the read.
+func (r *Read) Begin() {
+	r.mu.Lock()
+	r.outcomes = make([]wire.Outcome, len(r.Steps))
+	r.advance()
+}
+
+func (r *Read) checks() bool { return r.pass%2 == 1 }
+
+func (r *Read) maySend() bool {
+	window := maxWindow
+	if !r.checks() {
+		window = min(window, max(windowBytes/max(r.ValueBytes, 1), 1))
+	}
+	return r.next < len(r.Steps) && r.open < window && r.failure == nil && !r.changed
+}
+
+// advance is entered with the lock held, and releases it.
+func (r *Read) advance() {
+	for !r.sending {
+		switch {
+		case r.maySend():
+			r.send()
+		case r.open > 0:
+			r.mu.Unlock()
+			return
+		case r.failure != nil:
+			r.mu.Unlock()
+			r.Done(nil, *r.failure, r.err)
+			return
+		case r.checks() && !r.changed, len(r.Steps) == 1:
+			r.mu.Unlock()
+			for i := range r.outcomes {
+				r.outcomes[i].Number = 0
+			}
+			r.Done(r.outcomes, wire.Response{}, nil)
+			return
+		case r.pass == 2*tries-1:
+			r.mu.Unlock()
+			r.lock()
+			return
+		default:
+			r.pass, r.next, r.bytes, r.changed = r.pass+1, 0, 0, false
+		}
+	}
+	r.mu.Unlock()
+}
+
+// send releases the lock meanwhile, since the answer may come at once.
+func (r *Read) send() {
+	i := r.next
+	req := wire.Request{Op: wire.Get, Key: r.Steps[i].Key, Options: wire.Options{Flags: r.Steps[i].Options.Flags | wire.ReturnVersion}}
+	if r.checks() {
+		req.Options.Flags |= wire.KeysOnly
+	}
+	r.next, r.open, r.sending = i+1, r.open+1, true
+	r.mu.Unlock()
+	r.Start(req, func(resp wire.Response, err error) { r.hear(i, resp, err) })
+	r.mu.Lock()
+	r.sending = false
+}
+
+func (r *Read) hear(i int, resp wire.Response, err error) {
+	r.mu.Lock()
+	r.open--
+	r.bytes += len(resp.Value)
+	switch first := &r.outcomes[i]; {
+	case r.failure != nil:
+	case err != nil || resp.Code != wire.OK && resp.Code != wire.No:
+		r.failure, r.err = new(resp), err
+	case r.bytes > wire.MaxOutcomeBytes:
+		r.failure = new(wire.ReadsTooMuch())
+	case r.checks():
+		r.changed = r.changed || resp.Number == 0 || resp.Number != first.Number || resp.Code != first.Code
+	default:
+		*first = wire.Outcome{Code: resp.Code, Number: resp.Number, Value: resp.Value}
+		r.ValueBytes = max(len(resp.Value), r.ValueBytes-r.ValueBytes/16)
+	}
+	r.advance()
+}
+
+func (r *Read) lock() {
+	r.outcomes = nil
+	r.Start((&wire.Transaction{Steps: r.Steps}).Request(), func(resp wire.Response, err error) {
+		if err != nil || resp.Code != wire.OK {
+			r.Done(nil, resp, err)
+			return
+		}
+		outcomes, err := wire.ReadOutcomes(resp.Value, len(r.Steps))
+		r.Done(outcomes, wire.Response{}, err)
+	})
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+// routeTransactions opens the router by which this node's leaders reach other ranges. It is not the Redis
+// port's, whose Commits could hold all the credit that their own Prepares need.
+func (h *storeHost) routeTransactions() {
+	h.betweenRanges = h.newRouter(nil)
+	h.onClose(h.betweenRanges.Close)
+}
+
+// newRouter returns one whose calls travel within the connections between nodes.
+func (h *storeHost) newRouter(get router.LocalGet) *router.Router {
+	return router.New(router.Config{
+		Seeds: []string{h.ports.native.Addr().String()}, TLS: h.cfg.Keys.Dialing(), Dialer: h.dialer, Cluster: h.id.Cluster,
+		Self: h.id.Node, DialPeer: h.peers.Dial, DialSelf: h.peers.DialSelf, Get: get,
+	})
+}
+
+func (e env) Call(req wire.Request, timeout time.Duration, done func(wire.Response)) {
+	e.betweenRanges.Start(req, timeout, func(resp wire.Response, err error) {
+		if err != nil {
+			resp = wire.Response{Code: wire.Unknown, Detail: router.Reason(err)}
+		}
+		e.loop.post(func() { done(resp) })
+	})
+}
+
+func (e env) RangeEnd(key []byte) string {
+	if route, known := e.control.RouteOf(key); known {
+		return route.Desc.Span.End
+	}
+	return ""
+}
+
+// lockWarning returns what the status must say of keys that stay locked, if anything.
+func (h *storeHost) lockWarning() string {
+	var keys, homes []string
+	for _, in := range h.store.Transactions().Stuck.All() {
+		for _, l := range in.Locks {
+			keys = append(keys, fmt.Sprintf("%.60q", l.Key))
+		}
+		homes = append(homes, in.Attempt.Home.String())
+	}
+	if len(keys) == 0 {
+		return ""
+	}
+	slices.Sort(keys)
+	slices.Sort(homes)
+	return fmt.Sprintf("transactions have locked %s, and wait for their coordinating ranges (%s): bring those back, or run `drover recover`",
+		nameFirst(keys, 5, "keys"), nameFirst(slices.Compact(homes), 5, "ranges"))
+}

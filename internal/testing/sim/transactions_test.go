@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/txncheck"
+)
+
+// TestTransactions is TestSeeds for runs with a bank and lists.
+func TestTransactions(t *testing.T) {
+	runSeeds(t, RunWithTransactions, []string{
+		"commit-ok", "commit-no", "read-together", "prepare-conflicts", "asked-and-committed", "asked-and-aborted", "locks-timed",
+	})
+}
+
+// transaction reads one from the words of a line. Its keys end with a colon, and what follows that says what to do:
+//
+//	k:>v  put, with "ttl=D" if that is given     k:?v  if it holds v, or without v, if it is missing
+//	k:+   increment                              k:!   if it is untouched since "watch"
+//	k:    get
+func (s *script) transaction(a args) (t wire.Transaction) {
+	for _, word := range a.words {
+		name, rest, isKey := strings.Cut(word, ":")
+		key, value := []byte(name+":"), []byte(rest[min(1, len(rest)):])
+		switch {
+		case !isKey:
+		case rest == "":
+			t.Steps = append(t.Steps, wire.Step{Op: wire.Get, Key: key})
+		case rest == "+":
+			t.Steps = append(t.Steps, wire.Step{Op: wire.Increment, Key: key, Delta: 1})
+		case rest[0] == '>':
+			t.Steps = append(t.Steps, wire.Step{Op: wire.Put, Key: key, Value: value, Options: wire.Options{TTL: duration(cmp.Or(a.named["ttl"], "0"))}})
+		case rest == "!":
+			t.Conditions = append(t.Conditions, wire.Condition{Test: wire.Untouched, Key: key, Number: s.watches[string(key)]})
+		case rest == "?":
+			t.Conditions = append(t.Conditions, wire.Condition{Test: wire.Absent, Key: key})
+		default:
+			t.Conditions = append(t.Conditions, wire.Condition{Test: wire.Equal, Key: key, Value: value})
+		}
+	}
+	return t
+}
+
+// informedClient returns one that knows who leads the ranges of keys.
+func (s *script) informedClient(keys ...[]byte) *client {
+	cl := s.newClient()
+	for _, key := range keys {
+		r := s.ledger.owner(key)
+		cl.routes[string(key)] = ranges.Route{Desc: r.latest(), Leader: r.leader.Node}
+	}
+	return cl
+}
+
+// transacting takes "&", "at=", "retrying=" and "first-delayed=" as a request does.
+func transacting(way txncheck.Way) func(*script, args) {
+	return func(s *script, a args) {
+		record, done := txncheck.Record{Transaction: s.transaction(a)}, false
+		cl := s.informedClient(slices.Collect(record.Keys())...)
+		cl.only, cl.firstDelay = nodeNamed(a.named["at"]), duration(cmp.Or(a.named["first-delayed"], "0"))
+		cl.transact(&record, way, duration(cmp.Or(a.named["retrying"], answerWithin.String())), func() {
+			done = true
+			line := [...]string{txncheck.Unknown: "unknown", txncheck.Applied: "ok", txncheck.NotApplied: "not applied"}[record.Fate]
+			for i, o := range record.Outcomes {
+				if op := record.Steps[i].Op; op == wire.Increment {
+					line += fmt.Sprint(" ", o.Number)
+				} else if op == wire.Get {
+					line += " " + cmp.Or(string(o.Value), "none")
+				}
+			}
+			s.printf("%s %s: %s", a.verb, a.words[0], line)
+		})
+		s.runUntil(wire.RetryWindow, func() bool { return done || slices.Contains(a.words, "&") && cl.asking == 0 })
+	}
+}
+
+// ask waits for the answer to a read.
+func (s *script) ask(req wire.Request) (resp *wire.Response) {
+	s.informedClient(req.Key).do(req, answerWithin, func(answer wire.Response) { resp = &answer })
+	s.runUntil(2*answerWithin, func() bool { return resp != nil })
+	return resp
+}
+
+func (s *script) watchKey(a args) {
+	if s.watches == nil {
+		s.watches = map[string]int64{}
+	}
+	s.watches[a.words[0]] = s.ask(wire.Request{Op: wire.Get, Key: []byte(a.words[0]), Options: wire.Options{Flags: wire.Watch}}).Number
+}
+
+// scanPage prints one page of a scan from a key.
+func (s *script) scanPage(a args) {
+	resp := s.ask(wire.Request{Op: wire.Scan, Key: []byte(a.words[0]), End: []byte("z")})
+	s.printf("scan %s: %s %s, and goes on at %q", a.words[0], codeNames[resp.Code], resp.Pairs, resp.Resume)
+}
+
+// locks prints the keys that a range's leader has locked.
+func (s *script) locks(a args) {
+	var keys []string
+	for in := range tableAt(s.leader(a.rng).node, a.rng).Intents() {
+		for _, l := range in.Locks {
+			keys = append(keys, string(l.Key))
+		}
+	}
+	s.printf("%v has locked %v", a.rng, keys)
+}
