@@ -25,9 +25,20 @@ Only the last of these was built.
 | The refusal | The code `OutOfOrder`, with a reason | A new code, which a client of 0.2.0 takes for "unknown". `Unavailable` and `Overloaded` would make it avoid the whole range |
 | `ReadTogether` | Counts of writes by a hash of the key, which reads under a lease can use | An exact list of recent writes, which would send every such read through the loop |
 
+## When a Resolve is logged
+Two commits in a row should cost two puts. A client that commits one transaction after another paid nearly three: its next Prepare arrived while the nodes were syncing its last Resolve.
+So a Resolve that nobody waits for is kept for up to 25 ms, and all of a node's go together. The price is that the first read of such a key waits for a commit. A write does not, since it shares the entry.
+
+| Three nodes on four cores, one caller, three runs of each in turn | A put, p50 | Two ranges ÷ a put | Three ranges ÷ a put |
+|---|---|---|---|
+| Logged at once (the commit before) | 703 to 770 µs | 2.79, 2.82, 2.95 | 2.81, 2.94, 2.93 |
+| **Kept** | 680 to 982 µs | 2.44, 2.65, 2.42 | 2.57, 2.75, 2.52 |
+
+Within one range a transaction costs 1.05 to 1.09 puts.
+
 ## How it is checked
 `TestTransactions` adds a bank and lists to the simulator's random runs, with faults aimed at the moments "prepared" and "decided". Its stand-in for the router repeats requests, delays them by seconds, and asks stale parents.
-`chaos` runs the same workload. 22 scripts show the traps that the model listed, and catch 21 kept bugs.
+`chaos` runs the same workload. 22 scripts show the traps that the model listed, and catch 22 kept bugs.
 
 Three of those bugs survived their first scripts. A deposed leader steps down within 3 ms of hearing any peer, so it must be frozen and cut off to be asked at all. A Resolve names its first key, which hid a stale decided write
 until the intent had two. And a Decide in a later term tears nothing unless someone asks in between, so its script counts the Prepares.

@@ -147,6 +147,7 @@ func (d *Desk) Drive() (queued []Call) {
 func (d *Desk) Close() []Call {
 	d.closed = true
 	d.coordinator.close()
+	d.waiting.release()
 	d.node.Stuck.set(d.Range(), nil)
 	for _, w := range d.waiting.waiters {
 		d.queued = append(d.queued, w.Call)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
@@ -16,6 +17,10 @@ const (
 
 	// maxRangeBytes is the size of a range's intents at which it takes no more. A snapshot holds them all in memory.
 	maxRangeBytes = 64 << 20
+
+	// A Resolve that nobody waits for is kept until the range has another write, or the clock passes a multiple of
+	// resolveEvery. So a node's share one sync, and a client's next transaction does not wait behind that of its last.
+	resolveEvery = reviewEvery / 10
 
 	lockedDetail = "a transaction has locked the key"
 )
@@ -33,6 +38,10 @@ type waiting struct {
 	wanted   map[string]bool // The keys of the Prepares among them.
 	lookedAt ranges.Index    // The applied index when they were last let go, or zero if a Resolve has come since.
 	due      clock.Time      // When the first of them runs out of time.
+
+	kept      []Call // Resolves. See resolveEvery.
+	keptUntil clock.Time
+	releasing bool // They are on their way to the replica's queue, and other writes must follow them.
 
 	claimed unapplied[string]        // The keys of Prepares.
 	ending  unapplied[intent.Ticket] // Of Resolves.
@@ -57,12 +66,38 @@ func (w *waiting) takesRead(c Call) bool {
 	case w.resolver.isStuck(in):
 		w.refuse(c, intent.Stuck)
 	default:
+		w.release()
 		w.hold(c, in.Ticket)
 	}
 	return true
 }
 
+func (w *waiting) release() {
+	if len(w.kept) > 0 {
+		w.queued, w.kept, w.releasing = append(w.queued, w.kept...), nil, true
+		w.host.Wake()
+	}
+}
+
+// defers takes a Resolve that can wait, and any write that must come behind one.
+func (w *waiting) defers(c Call) bool {
+	if c.Req.Op == wire.Resolve && c.Waited == 0 && len(w.waiters) == 0 && len(w.kept) < maxWaiters && !w.releasing {
+		c.Waited = w.Now()
+		w.kept, w.keptUntil = append(w.kept, c), c.Waited.Add(resolveEvery-time.Duration(c.Waited)%resolveEvery)
+		w.Due(w.keptUntil)
+		return true
+	}
+	w.release()
+	if w.releasing {
+		w.queued = append(w.queued, c)
+	}
+	return w.releasing
+}
+
 func (w *waiting) takesWrite(c Call) bool {
+	if w.defers(c) {
+		return true
+	}
 	switch req := c.Req; req.Op {
 	case wire.SetGate:
 	case wire.Resolve:
@@ -183,6 +218,10 @@ func (w *waiting) drive() {
 	w.claimed.settle(w.Last, w.State.Applied)
 	w.ending.settle(w.Last, w.State.Applied)
 	w.written.settle(w.Last, w.State.Applied)
+	if len(w.kept) > 0 && w.Due(w.keptUntil) {
+		w.release()
+	}
+	w.releasing = false
 	if len(w.waiters) == 0 || w.lookedAt == w.State.Applied && !w.Due(w.due) {
 		return
 	}
