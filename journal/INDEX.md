@@ -91,6 +91,7 @@ Written by `go run ./tools/journal`.
 - [A write carries a time on its range's clock](decisions/stamps.md)
 - [A steady path around the Raft library](decisions/steady-path.md)
 - [What a write costs the event loop](decisions/thin-path.md)
+- [One conditional transaction, coordinated by its first key's leader](decisions/transactions.md)
 - [The status shows what was counted, and what has arrived](decisions/true-figures.md)
 - [Rolling upgrades](decisions/upgrades.md)
 - [Values: beside their keys, or separated](decisions/values.md)
