@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -23,7 +24,7 @@ const (
 
 // A link is what this node knows of the queues that Raft's messages wait in, on their way to a peer and back.
 type link struct {
-	taken uint64 // See Took.
+	taken atomic.Uint64 // See Took.
 
 	probe clock.Time    // When the latest probe left that has been answered.
 	trip  time.Duration // What an acknowledgement would have taken then.
@@ -35,8 +36,12 @@ type link struct {
 	delay    time.Duration // The longest delay since it fell behind. Answers are late by little and by much, in turn.
 }
 
-// Took notes that a probe or one of Raft's messages has come from a peer.
-func (t *Tracker) Took(from ranges.NodeID) { t.Peer(from).link.taken++ }
+// Took notes that a probe or one of Raft's messages has come from a peer. Any goroutine may call it.
+func (t *Tracker) Took(from ranges.NodeID) {
+	if p := (*t.peers.Load())[from]; p != nil {
+		p.link.taken.Add(1)
+	}
+}
 
 // answeredProbe takes the answer to a probe. One that a later probe has overtaken tells of a queue that is gone.
 func (p *Peer) answeredProbe(answer *wire.Probe, now clock.Time) {

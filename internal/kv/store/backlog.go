@@ -26,6 +26,7 @@ type backlog struct {
 	running int
 }
 
+// A backlogRead is one of them. Any goroutine may call done.
 type backlogRead struct{ work, done func() }
 
 func (s *Store) readBacklog(peer ranges.NodeID, read backlogRead) {
@@ -49,8 +50,8 @@ func (s *Store) tickBacklogs(now clock.Time) (next clock.Time) {
 		for ; b.running < backlogReadsAtOnce && len(b.waiting) > 0; b.running++ {
 			read := b.waiting[0]
 			b.waiting[0], b.waiting = backlogRead{}, b.waiting[1:]
-			s.read(func() error { read.work(); return nil }, func() {
-				b.running--
+			s.disk.read(s.env, func() error { read.work(); return nil }, func() {
+				s.Post(func() { b.running-- })
 				read.done()
 			})
 		}

@@ -238,11 +238,7 @@ func (*member) Narrow(_, _ bool) {}
 
 func (m *member) Unsent(to ranges.NodeID) int { return m.trio.unsent[to] }
 
-func (*member) Spread(tasks, _ int, do func(int)) {
-	for task := range tasks {
-		do(task)
-	}
-}
+func (m *member) Read(work func() error, done func()) { m.Run(Read, work, done) }
 
 func (m *member) Run(_ Job, work func() error, done func()) {
 	m.trio.must(work())

@@ -4,11 +4,10 @@
 //
 // # How it is driven
 //
-// One goroutine, the node's event loop, owns a Store. In each of its rounds the loop passes in
-// what has arrived (Receive, Submit, the completions of jobs), which mostly only queues work.
-// It then calls Turn, which does that work as a batch: it advances the replicas, starts at most
-// one sync of the log for all of them (group commit), and hands over their messages. The replicas
-// are divided into shards by range ID, and within a turn the shards may run in parallel.
+// Receive, Submit and Post only queue work. A Loop's Turn does it as a batch: it advances the replicas, starts at most
+// one sync of the log for all of them (group commit), and hands over their messages. The replicas are divided into
+// shards by range ID, and several loops may take turns at once, each at other shards. Whatever reaches beyond
+// one shard runs alone, while no shard does: births, removals, heartbeats, the log's upkeep and all that is posted.
 //
 // A Store starts no goroutine, and it waits for the disk only to read back log entries that
 // have left memory. The clock, the network and the disk reach it through Env, so the simulator
@@ -26,13 +25,14 @@
 //
 // # What callers must do
 //
-//   - Call every method on the loop, except the reads in readable.go.
+//   - Call every method through Post, or while no loop is in a step, unless it says that any goroutine may.
 //   - Call Turn after any other calls, and again no later than the time that it returns.
 //   - Follow each successful Admit of a snapshot with exactly one Install or Release.
 //
 // # Where things are
 //
-//	turn.go, shard.go  scheduling of the replicas
+//	loop.go, shard.go  scheduling of the replicas
+//	tend.go            what runs alone
 //	route.go, early.go incoming messages and requests
 //	readable.go        reads under a lease, off the loop (package replica checks the lease)
 //	create.go          bootstrap, restart, splits and snapshots
@@ -42,6 +42,7 @@
 //	waiting.go         replicas whose data was damaged
 //	fence.go           replicas that a recovery has set aside, and those that it has rebuilt
 //	history.go         the entries of working ranges that a recovery may need
-//	disk.go            group commit, log truncation, detection of a stalled disk
+//	sync.go            group commit
+//	disk.go            log truncation, detection of a stalled disk
 //	slow.go            leader shedding, and the probes that find slow nodes
 package store

@@ -6,18 +6,18 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// assertExclusive panics if the shards are running in parallel. Methods that change state
+// assertExclusive panics if a shard is running. Methods that change state
 // which the shards share call it, so that a missing shard.exclusively fails at once instead
 // of racing now and then.
 func (s *Store) assertExclusive() {
-	if s.scheduler.parallel {
-		panic("store: a shard changed shared state while shards ran in parallel")
+	if s.scheduler.inside.Load() > 0 {
+		panic("store: a shard changed shared state in its turn")
 	}
 }
 
 // CheckInvariants returns an error if an invariant of Store, waitingReplica, replicaTable
 // or shard does not hold. It visits every replica, so it is for tests and the simulator.
-// Call it on the loop, between turns. It changes nothing.
+// It must run alone. It changes nothing.
 func (s *Store) CheckInvariants() error {
 	for _, check := range [...]func() error{s.checkIndexes, s.checkLogs, s.checkShards} {
 		if err := check(); err != nil {
@@ -80,8 +80,8 @@ func (s *Store) checkLogs() error {
 // checkShards checks that the last turn finished all that the shards put off during it.
 func (s *Store) checkShards() error {
 	for i, sh := range s.shards {
-		if left := len(sh.deferred) + len(sh.replies) + len(sh.unrouted); left > 0 {
-			return fmt.Errorf("shard %d has %d deferred calls, replies or messages left after a turn", i, left)
+		if left := len(sh.deferred) + len(sh.unrouted); left > 0 {
+			return fmt.Errorf("shard %d has %d deferred calls or messages left after a turn", i, left)
 		}
 	}
 	return nil

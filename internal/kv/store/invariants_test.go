@@ -36,7 +36,7 @@ func TestAParallelShardMayNotChangeSharedState(t *testing.T) {
 	l := newLone(t)
 	s, err := l.open()
 	l.must(err)
-	s.turnBusy = func(int) { s.reroute(ranges.FirstRange) }
+	s.shards[0].mailbox.addCall(func() { s.reroute(ranges.FirstRange) })
 	defer func() {
 		if recover() == nil {
 			t.Error("the store did not panic")

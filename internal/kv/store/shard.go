@@ -1,8 +1,10 @@
 package store
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,48 +16,42 @@ import (
 )
 
 const (
-	defaultShards          = 16 // A few times the cores that a turn may use, so that they finish together.
+	defaultShards          = 16 // A few times the most loops, so that each finds one free.
 	defaultAdvancesPerTurn = 24
 )
 
-// A shard is the replicas of some ranges. In a turn they advance one after another, while other
-// shards may run on other cores. See journal/decisions/cores.md.
+// A shard is the replicas of some ranges. The loop that has claimed it advances them one after another,
+// while other loops may run other shards.
 //
-// Invariant: while shards run in parallel, a shard changes only itself, its own replicas and what
-// replica.Shared allows, and nothing changes the rest of the store. All other changes go through
-// exclusively. Store.assertExclusive checks this.
+// Invariant: in its turn a shard changes only itself, its own replicas and what replica.Shared allows, and
+// nothing changes the rest of the store. All other changes go through exclusively. Store.assertExclusive checks this.
 type shard struct {
-	store *Store
-	node  replica.Env
+	store   *Store
+	mailbox mailbox
+	claimed atomic.Bool
+	summary summary
 
-	requests []request
-	inbox    []envelope
-	waiters  []syncWaiter
-	synced   raftlog.Position // The log's synced position when waiters was last examined.
-	alarms   alarms
-	ready    []*replica.Replica
+	// The rest belongs to the loop that has claimed the shard, or to whatever runs alone.
+	node    replica.Env
+	now     clock.Time // Zero except in its turn.
+	mail    mail
+	waiters []syncWaiter
+	alarms  alarms
+	ready   []*replica.Replica
 
-	cold       []*replica.Replica // Scratch space for prefetch.
-	prefetched uint64             // Keeps the compiler from dropping the loads of prefetch.
+	deferred  []func(*Store)
+	unhurried []func(*Store) // These may wait until the store is next tended.
+	unrouted  []envelope     // Messages that found no replica.
+	outbox    []envelope
 
-	parallel bool // The shard is in its turn, perhaps beside others.
-	deferred []func(*Store)
-	replies  []reply
-	unrouted []envelope // Messages from the inbox that found no replica.
-	outbox   []envelope
+	awaitsTending bool // See release.
 }
 
-// An envelope is a message with its sender, or with its recipient if it is outgoing.
-type envelope struct {
-	peer ranges.NodeID
-	msg  wire.Message
-}
-
-// A request is a client's request that its replica has not been given yet.
-type request struct {
-	replica *replica.Replica
-	req     *wire.Request
-	reply   func(wire.Response)
+// A summary lets a loop see whether a shard has work, without claiming it.
+type summary struct {
+	ready, waiters atomic.Int32
+	alarm          atomic.Int64  // A clock.Time: the first.
+	awaits         atomic.Uint64 // A raftlog.Position: the first that a replica waits for.
 }
 
 type syncWaiter struct {
@@ -66,40 +62,75 @@ type syncWaiter struct {
 func newShard(s *Store, seed uint64) *shard {
 	sh := &shard{store: s}
 	sh.node = replica.Env{Host: (*host)(sh), Shared: &s.node, Rand: rand.New(rand.NewPCG(seed, 0))}
+	sh.summary.awaits.Store(math.MaxUint64)
+	sh.summarize()
 	return sh
 }
 
 func (s *Store) shardOf(id ranges.RangeID) *shard { return s.shards[uint64(id)%uint64(len(s.shards))] }
 
-// load estimates how many replicas the shard's next turn will visit.
-func (sh *shard) load() int {
-	n := len(sh.requests) + len(sh.inbox) + min(len(sh.ready), sh.store.advancesPerTurn)
-	if sh.synced != sh.node.Log.Synced() {
-		n += (len(sh.waiters) + 1) / 2 // Most only send an answer that is ready.
+func (sh *shard) claim() bool { return sh.claimed.CompareAndSwap(false, true) }
+
+// release ends a claim. If the turn has left work for Store.tend, that ends it, so that no replica runs on before what it has asked for is done.
+func (sh *shard) release() {
+	sh.awaitsTending = len(sh.deferred)+len(sh.unrouted) > 0
+	if sh.awaitsTending {
+		sh.store.scheduler.hurry()
+	} else {
+		sh.claimed.Store(false)
 	}
-	if sh.alarmed() {
+}
+
+func (sh *shard) inTurn() bool { return sh.now != 0 }
+
+// summarize brings the summary up to date. A turn does that once, at its end.
+func (sh *shard) summarize() {
+	if sh.inTurn() {
+		return
+	}
+	first := clock.Never
+	if len(sh.alarms) > 0 {
+		first = sh.alarms[0].at
+	}
+	sh.summary.ready.Store(int32(len(sh.ready)))
+	sh.summary.waiters.Store(int32(len(sh.waiters)))
+	sh.summary.alarm.Store(int64(first))
+}
+
+// load estimates how many replicas the shard's next turn will visit.
+func (sh *shard) load(now clock.Time, synced raftlog.Position) int {
+	n := sh.mailbox.len() + min(int(sh.summary.ready.Load()), sh.store.advancesPerTurn)
+	if sh.summary.awaits.Load() <= uint64(synced) {
+		n += int(sh.summary.waiters.Load()+1) / 2 // Most only send an answer that is ready.
+	}
+	if clock.Time(sh.summary.alarm.Load()) <= now {
 		n++
 	}
 	return n
 }
 
-// prefetch readies the CPU's cache for the next turn of the given shards.
-func (sh *shard) prefetch(shards ...*shard) {
-	for _, other := range shards {
-		sh.cold = other.appendCold(sh.cold)
+// next returns when the shard will need another turn, unless a loop has claimed it.
+func (sh *shard) next(now clock.Time, synced raftlog.Position) clock.Time {
+	switch alarm := clock.Time(sh.summary.alarm.Load()); {
+	case sh.claimed.Load():
+	case sh.load(0, synced) > 0:
+		return now
+	case alarm != clock.Never:
+		return alarm + alarmGrain
 	}
-	sh.prefetched = replica.Prefetch(sh.cold[:min(len(sh.cold), maxPrefetched)])
-	sh.cold = emptied(sh.cold)
+	return clock.Never
 }
 
 // appendCold appends the replicas that the next turn will visit, and that may have been idle
 // for long. One that gets an acknowledgement has only just sent an entry.
 func (sh *shard) appendCold(cold []*replica.Replica) []*replica.Replica {
-	for i := range sh.requests {
-		cold = append(cold, sh.requests[i].replica)
+	for i := range sh.mail.requests {
+		if r := sh.store.replicas[sh.mail.requests[i].req.Range]; r != nil {
+			cold = append(cold, r)
+		}
 	}
-	for i := range sh.inbox {
-		m := &sh.inbox[i].msg
+	for i := range sh.mail.messages {
+		m := &sh.mail.messages[i].msg
 		if r := sh.store.replicas[m.Range]; r != nil && m.Raft.GetType() != raftpb.MsgAppResp {
 			cold = append(cold, r)
 		}
@@ -107,24 +138,24 @@ func (sh *shard) appendCold(cold []*replica.Replica) []*replica.Replica {
 	return slices.Compact(cold)
 }
 
-func (sh *shard) alarmed() bool { return len(sh.alarms) > 0 && sh.alarms[0].at <= sh.store.now }
-
-// turn does the shard's part of Store.Turn.
-func (sh *shard) turn() {
-	sh.parallel = true
-	if sh.store.scheduler.eachPrefetches {
-		sh.prefetch(sh)
+// turn acts on the mail that has been collected, advances the replicas, and hands over their messages.
+func (sh *shard) turn(now clock.Time) {
+	sh.now = now
+	for _, f := range sh.mail.calls {
+		f()
 	}
-	for _, q := range sh.requests {
-		q.replica.Submit(q.req, q.reply)
+	for _, q := range sh.mail.requests {
+		sh.submit(q)
 	}
-	sh.requests = emptied(sh.requests)
 	sh.releaseSynced()
-	for i := range sh.inbox {
-		sh.route(&sh.inbox[i])
+	full := len(sh.mail.messages) > 0 && sh.node.Log.Unsynced() > sh.node.Limit(maxUnsyncedBytes)
+	for i := range sh.mail.messages {
+		if e := &sh.mail.messages[i]; !full || e.msg.Kind != wire.KindRaft || len(e.msg.Raft.Entries) == 0 { // The leader will send the others again.
+			sh.route(e)
+		}
 	}
-	sh.inbox = emptied(sh.inbox)
-	for n := 0; n <= sh.store.advancesPerTurn/2 && sh.alarmed(); n++ {
+	sh.mail.empty()
+	for n := 0; n <= sh.store.advancesPerTurn/2 && len(sh.alarms) > 0 && sh.alarms[0].at <= now; n++ {
 		r := sh.alarms[0].replica
 		sh.alarms.pop()
 		r.Ring()
@@ -133,27 +164,36 @@ func (sh *shard) turn() {
 	for ; n < len(sh.ready) && n < sh.store.advancesPerTurn; n++ { // Advancing one may ready it again.
 		sh.ready[n].Advance()
 	}
-	rest := copy(sh.ready, sh.ready[n:])
-	clear(sh.ready[rest:])
-	sh.ready = sh.ready[:rest]
-	sh.parallel = false
+	sh.ready = slices.Delete(sh.ready, 0, n)
+	sh.flushOutbox()
+	sh.now = 0
+	sh.summarize()
+}
+
+func (sh *shard) awaitSync(w syncWaiter) {
+	sh.waiters = append(sh.waiters, w)
+	if uint64(w.through) < sh.summary.awaits.Load() {
+		sh.summary.awaits.Store(uint64(w.through))
+	}
+	sh.summarize()
 }
 
 func (sh *shard) releaseSynced() {
-	if sh.synced == sh.node.Log.Synced() {
+	synced := sh.node.Log.Synced()
+	if sh.summary.awaits.Load() > uint64(synced) {
 		return
 	}
-	sh.synced = sh.node.Log.Synced()
-	waiting := sh.waiters[:0]
+	waiting, first := sh.waiters[:0], raftlog.Position(math.MaxUint64)
 	for _, w := range sh.waiters {
-		if w.through <= sh.synced {
+		if w.through <= synced {
 			w.replica.Synced()
 		} else {
-			waiting = append(waiting, w)
+			waiting, first = append(waiting, w), min(first, w.through)
 		}
 	}
 	clear(sh.waiters[len(waiting):])
 	sh.waiters = waiting
+	sh.summary.awaits.Store(uint64(first))
 }
 
 func (sh *shard) route(e *envelope) {
@@ -164,27 +204,34 @@ func (sh *shard) route(e *envelope) {
 	}
 }
 
-// exclusively runs f when no shard is running: at once if possible, and otherwise at the end of
-// the turn's parallel part. The calls of one shard keep their order, but not those of different shards.
+// exclusively runs f when no shard is running: at once if possible, and otherwise before the
+// shard's next turn. The calls of one shard keep their order, but not those of different shards.
 func (sh *shard) exclusively(f func(*Store)) {
-	if sh.parallel || len(sh.deferred) > 0 {
+	if sh.inTurn() || len(sh.deferred) > 0 {
 		sh.deferred = append(sh.deferred, f)
 	} else {
 		f(sh.store)
 	}
 }
 
-// runDeferred runs the calls and sends the replies that the shard put off during its turn.
-// No shard may still be running.
+// eventually is exclusively for what is not worth stopping other loops. It runs before anything that is posted later.
+func (sh *shard) eventually(f func(*Store)) {
+	if sh.inTurn() {
+		sh.unhurried = append(sh.unhurried, f)
+	} else {
+		f(sh.store)
+	}
+}
+
+// runDeferred runs the calls that the shard put off during its turns.
 func (sh *shard) runDeferred() {
 	for i := 0; i < len(sh.deferred); i++ {
 		sh.deferred[i](sh.store)
 	}
-	sh.deferred = emptied(sh.deferred)
-	for _, r := range sh.replies {
-		sh.store.reply(r)
+	for _, f := range sh.unhurried {
+		f(sh.store)
 	}
-	sh.replies = emptied(sh.replies)
+	sh.deferred, sh.unhurried = emptied(sh.deferred), emptied(sh.unhurried)
 }
 
 // deliverUnrouted gives the store the messages that found no replica. It must follow runDeferred of
@@ -195,17 +242,6 @@ func (sh *shard) deliverUnrouted() {
 		sh.store.deliver(sh.unrouted[i].peer, &sh.unrouted[i].msg)
 	}
 	sh.unrouted = emptied(sh.unrouted)
-}
-
-// next returns when the shard will need another turn.
-func (sh *shard) next() clock.Time {
-	switch {
-	case len(sh.ready) > 0:
-		return sh.store.now
-	case len(sh.alarms) > 0:
-		return sh.alarms[0].at + alarmGrain
-	}
-	return clock.Never
 }
 
 // emptied returns list with nothing in it, for use again.

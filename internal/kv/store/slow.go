@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -73,6 +74,11 @@ func (s *Store) shed(now clock.Time) (next clock.Time) {
 	return s.shedAt
 }
 
+type askedProbes struct {
+	mu    sync.Mutex
+	asked []askedProbe
+}
+
 // An askedProbe is one that a peer has sent, and that has not been answered.
 type askedProbe struct {
 	from  ranges.NodeID
@@ -83,34 +89,35 @@ type askedProbe struct {
 // receiveProbe has a probe wait for as many turns as a replica would that became ready now.
 func (s *Store) receiveProbe(from ranges.NodeID, p *wire.Probe) {
 	if p.Answer {
-		s.node.Peers.Answered(from, p, s.clock())
+		now := s.env.Now()
+		s.scheduler.postUnhurried(func() { s.node.Peers.Answered(from, p, now) })
 		return
 	}
 	ready := 0
 	for _, sh := range s.shards {
-		ready += len(sh.ready)
+		ready += int(sh.summary.ready.Load())
 	}
-	s.probes = append(s.probes, askedProbe{from, p.Sent, ready / (len(s.shards) * s.advancesPerTurn)})
+	s.probes.mu.Lock()
+	defer s.probes.mu.Unlock()
+	s.probes.asked = append(s.probes.asked, askedProbe{from, p.Sent, ready / (len(s.shards) * s.advancesPerTurn)})
 }
 
 // answerProbes answers the probes that have waited long enough. Each answer states how long a sync
 // takes here, instead of waiting for one: a node with nothing to write would otherwise seem
 // faster than the others.
 func (s *Store) answerProbes(now clock.Time) (next clock.Time) {
-	sync := s.disk.lastSync
-	if s.disk.syncingSince != 0 {
-		sync = max(sync, now.Sub(s.disk.syncingSince))
-	}
-	waiting := s.probes[:0]
-	for _, p := range s.probes {
+	s.probes.mu.Lock()
+	defer s.probes.mu.Unlock()
+	waiting := s.probes.asked[:0]
+	for _, p := range s.probes.asked {
 		if p.turns > 0 {
 			p.turns--
 			waiting = append(waiting, p)
 		} else {
-			s.sendProbe(p.from, &wire.Probe{Sent: p.sent, Answer: true, Sync: sync})
+			s.sendProbe(p.from, &wire.Probe{Sent: p.sent, Answer: true, Sync: s.disk.syncTime(now)})
 		}
 	}
-	s.probes = waiting
+	s.probes.asked = waiting
 	if len(waiting) > 0 {
 		return now
 	}
@@ -118,6 +125,6 @@ func (s *Store) answerProbes(now clock.Time) (next clock.Time) {
 }
 
 func (s *Store) sendProbe(to ranges.NodeID, p *wire.Probe) {
-	s.messagesSent++
+	s.messagesSent.Add(1)
 	s.env.Send(to, &wire.Message{Kind: wire.KindProbe, Probe: p})
 }

@@ -58,11 +58,7 @@ func (*lone) Send(ranges.NodeID, *wire.Message) {}
 
 func (*lone) Narrow(_, _ bool) {}
 
-func (*lone) Spread(tasks, _ int, do func(int)) {
-	for task := range tasks {
-		do(task)
-	}
-}
+func (l *lone) Read(work func() error, done func()) { l.Run(Read, work, done) }
 
 func (l *lone) Run(_ Job, work func() error, done func()) {
 	l.jobs = append(l.jobs, func() { l.must(work()); l.afterWork(); done() })

@@ -4,8 +4,8 @@
 // event loop would rather let bytes gather, and read them all at the start of its next
 // round. So it takes its sockets away from the runtime, and watches them with a Poller.
 //
-// Other goroutines wake the loop through a Signal. Everything else in this package
-// must be called only from the loop's goroutine.
+// Other goroutines wake the loop through a Signal. Only one goroutine may wait for a Poller, but others may
+// meanwhile call its Add, Remove and Peek.
 package poll
 
 import "time"

@@ -59,15 +59,25 @@ func (s *set) Close() {
 	_ = unix.Close(s.epoll)
 }
 
+// Peek appends the descriptors that Wait would return at once.
+func (s *set) Peek(ready []int) []int {
+	var events [len(s.events)]unix.EpollEvent
+	return s.poll(&events, ready, 0)
+}
+
 func (s *set) appendReady(ready []int, timeoutMillis int) []int {
+	return s.poll(&s.events, ready, timeoutMillis)
+}
+
+func (s *set) poll(events *[256]unix.EpollEvent, ready []int, timeoutMillis int) []int {
 	n := 0
 	if timeoutMillis > 0 {
-		n, _ = unix.EpollWait(s.epoll, s.events[:], timeoutMillis) // Only a signal makes it fail.
-	} else if r, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll), uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), 0, 0, 0); errno == 0 {
+		n, _ = unix.EpollWait(s.epoll, events[:], timeoutMillis) // Only a signal makes it fail.
+	} else if r, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), 0, 0, 0); errno == 0 {
 		n = int(r)
 	}
 	for i := range n {
-		ready = append(ready, int(s.events[i].Fd))
+		ready = append(ready, int(events[i].Fd))
 	}
 	return ready
 }

@@ -6,34 +6,49 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-type set struct{ watched []unix.PollFd }
+type set struct {
+	mu      sync.Mutex
+	watched []unix.PollFd
+}
 
 func (*set) open() error { return nil }
 
 // Add starts to watch fd.
 func (s *set) Add(fd int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.watched = append(s.watched, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 	return nil
 }
 
 // Remove stops watching fd, which must still be open.
 func (s *set) Remove(fd int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.watched = slices.DeleteFunc(s.watched, func(w unix.PollFd) bool { return int(w.Fd) == fd })
 }
 
 // Close releases the Poller, and leaves its descriptors open.
 func (*set) Close() {}
 
+// Peek appends the descriptors that Wait would return at once.
+func (s *set) Peek(ready []int) []int { return s.appendReady(ready, 0) }
+
+// appendReady does not notice an Add or a Remove while it waits, so whoever makes one must wake it.
 func (s *set) appendReady(ready []int, timeoutMillis int) []int {
-	if n, _ := unix.Poll(s.watched, timeoutMillis); n <= 0 { // Only a signal makes it fail.
+	s.mu.Lock()
+	watched := slices.Clone(s.watched)
+	s.mu.Unlock()
+	if n, _ := unix.Poll(watched, timeoutMillis); n <= 0 { // Only a signal makes it fail.
 		return ready
 	}
-	for _, w := range s.watched {
+	for _, w := range watched {
 		if w.Revents != 0 {
 			ready = append(ready, int(w.Fd))
 		}

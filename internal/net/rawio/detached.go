@@ -3,6 +3,8 @@ package rawio
 import (
 	"io"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -24,11 +26,13 @@ const (
 var ErrWouldBlock error = syscall.EAGAIN
 
 // A Socket is a connection that Go's runtime no longer watches, and that never waits. One
-// goroutine at a time may use it. See package poll.
+// goroutine at a time may read it, and any may write. Close must run alone. See package poll.
 type Socket struct {
 	fd      int
 	drained bool // The last read emptied it, so another would only cost a system call.
 
+	unsent atomic.Int64
+	mu     sync.Mutex
 	output []byte
 	sent   int // How many bytes of output have been sent.
 }
@@ -75,6 +79,9 @@ func (s *Socket) Read(b []byte) (int, error) {
 
 // Write only adds b to what the next Flush sends. The caller must bound Unsent.
 func (s *Socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent.Add(int64(len(b)))
 	if s.sent > len(s.output)/2 {
 		s.output, s.sent = s.output[:copy(s.output, s.output[s.sent:])], 0
 	}
@@ -83,7 +90,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 }
 
 // Unsent returns how many bytes have been written and not yet sent.
-func (s *Socket) Unsent() int { return len(s.output) - s.sent }
+func (s *Socket) Unsent() int { return int(s.unsent.Load()) }
 
 // Flush sends as much as the kernel takes in one call.
 func (s *Socket) Flush() error { return s.send(write, s.Unsent()) }
@@ -101,6 +108,9 @@ func (s *Socket) FlushInPieces() error {
 
 // send offers the kernel the next size bytes.
 func (s *Socket) send(write func(fd uintptr, b []byte) (int, error), size int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size = min(size, s.Unsent())
 	if size == 0 {
 		return nil
 	}
@@ -111,6 +121,7 @@ func (s *Socket) send(write func(fd uintptr, b []byte) (int, error), size int) e
 		return os.NewSyscallError("write", err)
 	}
 	s.sent += n
+	s.unsent.Add(-int64(n))
 	if s.Unsent() == 0 && cap(s.output) > keptBytes {
 		s.output, s.sent = nil, 0
 	}

@@ -92,7 +92,7 @@ func TestOneTimeoutNarrowsALinkBothWays(t *testing.T) {
 	two.find(one)
 	one.post(func() { one.Narrow(true) })
 	two.post(func() { two.Narrow(true) })
-	two.post(func() { two.link(linkID{1, wire.LaneRaft}).reachedAt = clock.Now() }) // As a heartbeat would.
+	two.post(func() { two.link(linkID{1, wire.LaneRaft}).reachedAt.Store(int64(clock.Now())) }) // As a heartbeat would.
 
 	large, deadline := numbered(1, make([]byte, 400<<10)), time.After(time.Minute)
 	two.send(large)
@@ -109,7 +109,7 @@ func TestOneTimeoutNarrowsALinkBothWays(t *testing.T) {
 
 	dialed := make(chan int, 1)
 	two.post(func() {
-		fd, _ := unix.Dup(two.links[linkID{1, wire.LaneRaft}].sender().socket.FD())
+		fd, _ := unix.Dup((*two.links.Load())[linkID{1, wire.LaneRaft}].sender().socket.FD())
 		dialed <- fd
 	})
 	socket := os.NewFile(uintptr(<-dialed), "dialed")
@@ -166,7 +166,7 @@ func TestANodeThatRestartsIsToldOfANarrowLink(t *testing.T) {
 	one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
 	narrowed := make(chan struct{})
 	one.post(func() {
-		one.link(linkID{2, wire.LaneRaft}).timedOut = true
+		one.link(linkID{2, wire.LaneRaft}).timedOut.Store(true)
 		one.Narrow(true)
 		close(narrowed)
 	})

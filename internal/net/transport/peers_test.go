@@ -44,7 +44,7 @@ func startNode(t *testing.T, id ranges.NodeID, server *Server, adjust func(*Peer
 		raft: make(chan wire.Message, 1000), heartbeats: make(chan wire.Message, 1000), unreachable: make(chan ranges.NodeID, 1000),
 	}
 	cfg := PeerConfig{
-		Self: Identity{Cluster: 7, Node: id}, Poller: poller, Post: n.post,
+		Self: Identity{Cluster: 7, Node: id}, Poller: poller, Post: n.post, Wake: func() {},
 		Address: func(ranges.NodeID) (string, bool) {
 			addr, ok := n.peerAddr.Load().(string)
 			return addr, ok

@@ -63,7 +63,7 @@ func (l *link) dialAfter(broken error) {
 
 // whileDialer has the loop run f, unless the link has no more use for d by then.
 func (l *link) whileDialer(d *dialer, f func()) {
-	l.peers.cfg.Post(func() {
+	l.peers.reshape(func() {
 		if l.dialer == d {
 			f()
 		}

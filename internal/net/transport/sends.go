@@ -1,6 +1,9 @@
 package transport
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	// Up to inlineSends cost their caller less than it would to wait for another thread.
@@ -11,13 +14,18 @@ const (
 )
 
 // Sends notes the connections for which answers have been queued, so that each is written
-// once for all of them. The zero Sends is ready for use, by one goroutine at a time.
-type Sends struct{ due []*outbox }
+// once for all of them. The zero Sends is ready for use, by any goroutines.
+type Sends struct {
+	mu  sync.Mutex
+	due []*outbox
+}
 
 func (s *Sends) add(o *outbox) {
 	if within, ok := o.socket.(*stream); ok {
 		within.scheduleSend() // The answers leave with the round's messages.
 	} else if o.listed.Load() != s {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		o.listed.Store(s)
 		s.due = append(s.due, o)
 	}
@@ -25,18 +33,24 @@ func (s *Sends) add(o *outbox) {
 
 // Offer sends the answers. It never blocks, and leaves all but a few sends to other goroutines.
 func (s *Sends) Offer() {
+	var few [inlineSends]*outbox
+	var many []*outbox
+	s.mu.Lock()
 	for _, o := range s.due {
 		o.listed.CompareAndSwap(s, nil)
 	}
-	if len(s.due) <= inlineSends {
-		offerAll(s.due)
-	} else {
-		for part := range slices.Chunk(slices.Clone(s.due), sendsPerGoroutine) {
-			go offerAll(part)
-		}
+	n := copy(few[:], s.due)
+	if n < len(s.due) {
+		n, many = 0, slices.Clone(s.due)
 	}
 	clear(s.due)
 	s.due = s.due[:0]
+	s.mu.Unlock()
+
+	offerAll(few[:n])
+	for part := range slices.Chunk(many, sendsPerGoroutine) {
+		go offerAll(part)
+	}
 }
 
 func offerAll(due []*outbox) {

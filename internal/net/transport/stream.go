@@ -62,7 +62,7 @@ type stream struct {
 // that is known to come from a node. Any goroutine may call it.
 func (p *Peers) dialStream(ctx context.Context, to ranges.NodeID) (*stream, error) {
 	opened := make(chan *stream, 1)
-	p.cfg.Post(func() {
+	p.reshape(func() {
 		p.link(linkID{to, wire.LaneRaft}).whenConnected(func(c *peerConn) { opened <- c.openStream() })
 	})
 	select {
@@ -114,7 +114,14 @@ func (p *Peers) newStream() *stream {
 func (c *peerConn) newStream(id uint64) *stream {
 	s := c.link.peers.newStream()
 	s.Conn, s.id, s.carrier = c.conn, id, c
-	c.streams[id] = s
+	c.streams.Store(id, s)
+	return s
+}
+
+// stream returns nil for one that has ended.
+func (c *peerConn) stream(id uint64) *stream {
+	found, _ := c.streams.Load(id)
+	s, _ := found.(*stream)
 	return s
 }
 
@@ -124,7 +131,7 @@ func (c *peerConn) receiveStream(r *codec.Reader) error {
 	if err := r.Close(); err != nil {
 		return err
 	}
-	s := c.streams[id]
+	s := c.stream(id)
 	// A connection that is not the sender is about to be closed, with the stream.
 	if s == nil && flags&streamOpens != 0 && c.link.sender() == c {
 		s = c.newStream(id)
@@ -134,7 +141,7 @@ func (c *peerConn) receiveStream(r *codec.Reader) error {
 		return nil // It was closed at this end.
 	}
 	if flags&streamCloses != 0 {
-		delete(c.streams, id)
+		c.streams.Delete(id)
 	}
 	if unread := s.receive(flags, int(credit), data); unread > streamWindow {
 		return fmt.Errorf("%w: a stream exceeds its window", errBadFrame)
@@ -154,10 +161,10 @@ func (s *stream) receive(flags uint8, credit int, data []byte) (unread int) {
 
 // endStreams ends the connection's streams, without a word to the other end.
 func (c *peerConn) endStreams() {
-	for _, s := range c.streams {
-		s.end()
+	for _, s := range c.streams.Range {
+		s.(*stream).end()
 	}
-	clear(c.streams)
+	c.streams.Clear()
 }
 
 func (s *stream) end() {
@@ -175,8 +182,12 @@ func (s *stream) gatherWith(gather func()) {
 	s.gather = gather
 }
 
-// flushStreams runs on the loop, at the end of a round.
-func (p *Peers) flushStreams() {
+// flushStreams runs at the end of a round. It reports false if another loop is in it, which may miss what is due.
+func (p *Peers) flushStreams() bool {
+	if !p.flushing.TryLock() {
+		return false
+	}
+	defer p.flushing.Unlock()
 	p.mu.Lock()
 	due := p.dueStreams
 	p.dueStreams = nil
@@ -196,6 +207,7 @@ func (p *Peers) flushStreams() {
 		}
 		s.flush()
 	}
+	return true
 }
 
 // flush runs on the loop, and adds a frame to what the round sends.
@@ -205,7 +217,7 @@ func (s *stream) flush() {
 		return
 	}
 	c := s.carrier
-	if c.streams[s.id] != s {
+	if c.stream(s.id) != s {
 		return
 	}
 	f := newFrames()
@@ -214,17 +226,17 @@ func (s *stream) flush() {
 	f.buf = codec.AppendUint(codec.AppendUint(append(f.buf, streamMark), s.id), s.flags)
 	f.buf = codec.AppendBytes(codec.AppendUint(f.buf, uint32(s.consumed)), s.output)
 	if s.flags&streamCloses != 0 {
-		delete(c.streams, s.id)
+		c.streams.Delete(s.id)
 	}
 	s.output, s.consumed, s.flags = s.output[:0], 0, 0
 	s.mu.Unlock()
 	if err := f.writeTo(c.conn); err != nil {
-		c.close(err)
+		c.fail(err)
 	}
 	c.link.list()
 }
 
-// flushToTwin may hold both ends' locks, since nothing else does and only the loop runs it.
+// flushToTwin may hold both ends' locks, since nothing else does and one loop at a time runs it.
 func (s *stream) flushToTwin() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -251,7 +263,7 @@ func (s *stream) schedule() {
 	first := len(p.dueStreams) == 1
 	p.mu.Unlock()
 	if first {
-		p.cfg.Post(func() {})
+		p.cfg.Wake()
 	}
 }
 

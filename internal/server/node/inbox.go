@@ -16,13 +16,6 @@ type submission struct {
 	arrived time.Duration // See sinceStart.
 }
 
-// inboxItems are what other goroutines have left for one round.
-type inboxItems struct {
-	funcs       []func()
-	submissions []submission
-	since       time.Duration // When the first submission came.
-}
-
 // An urgency says which of the loop's waits an item ends. Higher ones end more.
 type urgency uint8
 
@@ -31,9 +24,8 @@ const (
 	syncFinished                    // It also ends a wait for the disk.
 )
 
-// An inbox is the work that other goroutines leave for the loop, which takes it a round at
-// a time by swapping slices, so that neither side allocates. Adding to it never blocks, and
-// costs a system call only if the loop has to be woken.
+// An inbox keeps track of the work that other goroutines have left in the store since the last round began.
+// Noting it never blocks, and costs a system call only if the first loop has to be woken.
 //
 // Clients' calls are refused beyond a limit. Small and large calls are counted separately, so that
 // a few of the largest values cannot get everyone's small writes refused. Functions are
@@ -43,7 +35,8 @@ type inbox struct {
 	wake  *poll.Signal
 
 	mu      sync.Mutex
-	items   inboxItems
+	calls   int
+	since   time.Duration // When the first of them came.
 	bytes   struct{ small, large int }
 	highest urgency // Of the items; zero if there are none.
 	awaited urgency // The least that must wake the loop; zero while it is awake.
@@ -53,17 +46,23 @@ type inbox struct {
 // itemBytes is what a call costs besides its payload.
 const itemBytes = 256
 
-// post adds f, for the loop to run.
-func (in *inbox) post(f func(), u urgency) {
+// note says that there is work.
+func (in *inbox) note(u urgency) {
 	in.mu.Lock()
-	if !in.closed {
-		in.items.funcs = append(in.items.funcs, f)
-	}
 	in.unlockAndWake(u)
 }
 
-// submit takes all of batch, or none if the loop is too far behind.
-func (in *inbox) submit(batch []submission) (taken bool) {
+// post calls leave to hand over some work, unless the inbox is closed.
+func (in *inbox) post(leave func()) {
+	in.mu.Lock()
+	if !in.closed {
+		leave()
+	}
+	in.unlockAndWake(ordinary)
+}
+
+// admit counts all of batch, or none if the loops are too far behind.
+func (in *inbox) admit(batch []submission) (taken bool) {
 	size := 0
 	for _, s := range batch {
 		size += itemBytes + s.call.Request.Size()
@@ -73,15 +72,15 @@ func (in *inbox) submit(batch []submission) (taken bool) {
 		queued = &in.bytes.large
 	}
 	in.mu.Lock()
+	defer in.mu.Unlock()
 	taken = *queued < in.limit && !in.closed
 	if taken {
-		if len(in.items.submissions) == 0 {
-			in.items.since = batch[0].arrived
+		if in.calls == 0 {
+			in.since = batch[0].arrived
 		}
-		in.items.submissions = append(in.items.submissions, batch...)
+		in.calls += len(batch)
 		*queued += size
 	}
-	in.unlockAndWake(ordinary)
 	return taken
 }
 
@@ -109,14 +108,18 @@ func (in *inbox) mayWait(u urgency) bool {
 	return true
 }
 
-// swap exchanges items that have been handled for those that have come since.
-func (in *inbox) swap(items *inboxItems) {
-	clear(items.funcs)
-	clear(items.submissions)
+// take says that a loop begins a round, and returns for how long calls have waited for that.
+func (in *inbox) take(first bool) (waited time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	*items, in.items = in.items, inboxItems{funcs: items.funcs[:0], submissions: items.submissions[:0]}
-	in.bytes.small, in.bytes.large, in.highest, in.awaited = 0, 0, 0, 0
+	if in.calls > 0 {
+		waited = sinceStart() - in.since
+	}
+	in.calls, in.bytes.small, in.bytes.large = 0, 0, 0
+	if first {
+		in.highest, in.awaited = 0, 0
+	}
+	return waited
 }
 
 // countingOverdue adds to a transport.Services.Served. Each time that the loop is found to have left
@@ -126,8 +129,8 @@ func (in *inbox) countingOverdue(served func() (all, late admission.Cost)) func(
 	var overdue admission.Cost
 	return func() (all, late admission.Cost) {
 		in.mu.Lock()
-		if sinceStart()-in.items.since > admission.Late {
-			overdue += admission.Cost(len(in.items.submissions)) * admission.WriteCost
+		if sinceStart()-in.since > admission.Late {
+			overdue += admission.Cost(in.calls) * admission.WriteCost
 		}
 		in.mu.Unlock()
 		all, late = served()

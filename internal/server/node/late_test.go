@@ -37,9 +37,9 @@ func TestCallsThatTheLoopLeavesWaitingCountAsLate(t *testing.T) {
 		waited    time.Duration
 		all, late admission.Cost
 	}{{-time.Hour, 5, 1}, {2 * admission.Late, 5 + admission.WriteCost, 1 + admission.WriteCost}} {
-		in.submit([]submission{{call: new(transport.Call), arrived: sinceStart() - step.waited}})
+		in.admit([]submission{{call: new(transport.Call), arrived: sinceStart() - step.waited}})
 		served()
-		in.swap(new(inboxItems))
+		in.take(true)
 		if all, late := served(); all != step.all || late != step.late {
 			t.Errorf("after a wait of %v, %d of %d is late", step.waited, late, all)
 		}

@@ -28,19 +28,38 @@ func (e env) WriteLog(job store.Job, batch *raftlog.Batch, done func()) {
 		}
 		if job == store.SyncLog {
 			e.meter.sync.record(sinceStart() - began)
+			e.token.Advance(uint64(batch.Through())) // First, since any loop may then send what waited for the sync.
 		}
-		e.loop.syncing = false
+		e.loop.syncing.Store(false)
 		done()
-		if job == store.SyncLog { // What waited for the sync leaves in the next turn.
-			e.token.Advance(uint64(e.raftLog.Synced()))
-		}
 	}
-	e.loop.syncing = true
-	if batch.Start(e.loop.ring, ended) {
+	e.loop.syncing.Store(true)
+	if e.loop.startSync(batch, ended) {
 		return
 	}
 	e.syncs.add(func() {
-		err := batch.Write()
-		e.loop.inbox.post(func() { ended(err) }, syncFinished)
+		ended(batch.Write())
+		e.loop.inbox.note(syncFinished)
 	})
+}
+
+func (l *loop) startSync(batch *raftlog.Batch, ended func(error)) (started bool) {
+	l.ringing.Lock()
+	defer l.ringing.Unlock()
+	return batch.Start(l.ring, func(err error) { l.reaped = func() { ended(err) } })
+}
+
+// reap takes the end of a sync from the ring. The store holds its own locks when it starts one, so it is told without the ring's.
+func (l *loop) reap() {
+	if l.ring == nil {
+		return
+	}
+	l.ringing.Lock()
+	l.ring.Reap()
+	reaped := l.reaped
+	l.reaped = nil
+	l.ringing.Unlock()
+	if reaped != nil {
+		reaped()
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,7 +45,8 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 		files.Corrupt(name, func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("victim"), []byte("rotten")) })
 	}
 
-	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{&storeHost{shardPool: newShardPool()}}, log, db)
+	h := &storeHost{loop: newTestLoop(t, new(idleStore)), peers: transport.NewPeers(transport.PeerConfig{}), syncs: newPool(0), background: newPool(0)} // Its disk does nothing.
+	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{h}, log, db)
 	must(err)
 	if err := newTestLoop(t, s).run(t.Context()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
 		t.Errorf("the loop ended with %v", err)
@@ -56,25 +58,38 @@ type noPeers struct{}
 func (noPeers) Read(int)    {}
 func (noPeers) Flush() bool { return true }
 
-func newTestLoop(t *testing.T, s protocol) *loop {
-	l, err := newLoop(1<<20, new(meter))
+func newTestLoop(t *testing.T, s interface {
+	protocol
+	Turn() clock.Time
+}) *loop {
+	l, err := newLoop(1, 1<<20, new(meter))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(l.poller.Close)
 	l.store, l.peers = s, noPeers{}
+	l.turns[0] = func() clock.Time { return s.Turn() }
 	return l
 }
 
 // An idleStore counts its turns, and never asks for another.
 type idleStore struct {
-	turns int
-	inGap bool
+	turns  int
+	inGap  bool
+	posted atomic.Pointer[func()]
 }
 
 func (*idleStore) Submit(*wire.Request, func(wire.Response)) {}
 func (s *idleStore) InSyncGap() bool                         { return s.inGap }
-func (s *idleStore) Turn() clock.Time                        { s.turns++; return clock.Never }
+func (s *idleStore) Post(f func())                           { s.posted.Store(&f) }
+
+func (s *idleStore) Turn() clock.Time {
+	s.turns++
+	if f := s.posted.Swap(nil); f != nil {
+		(*f)()
+	}
+	return clock.Never
+}
 
 // runLoop runs l until the result is called.
 func runLoop(t *testing.T, l *loop) (stop func()) {
@@ -94,7 +109,7 @@ func TestTheLoopWakesForEachPostAndThenSleeps(t *testing.T) {
 	for _, syncing := range []bool{false, true} { // A sync that never ends must hold up nothing.
 		s := new(idleStore)
 		l := newTestLoop(t, s)
-		l.syncing = syncing
+		l.syncing.Store(syncing)
 		stop := runLoop(t, l)
 		const posts = 200
 		for range posts {
@@ -108,6 +123,56 @@ func TestTheLoopWakesForEachPostAndThenSleeps(t *testing.T) {
 			t.Errorf("%d posts took %d turns", posts, s.turns)
 		}
 		l.post(func() { t.Error("a function ran after the loop had stopped") })
+		s.Turn()
+	}
+}
+
+// If no spare took over, this would hang.
+func TestASpareLoopTakesOverFromOneThatIsHeldUp(t *testing.T) {
+	l, err := newLoop(2, 1<<20, new(meter))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.poller.Close()
+	l.store, l.peers = new(idleStore), noPeers{}
+	overtaken, overlapped := make(chan struct{}), make(chan struct{}, 1)
+	l.turns[0] = func() clock.Time {
+		select {
+		case <-overtaken:
+			overlapped <- struct{}{}
+			return clock.Never
+		case <-time.After(10 * longRound):
+			return 0
+		}
+	}
+	var done bool
+	l.turns[1] = func() clock.Time {
+		if !done {
+			select {
+			case overtaken <- struct{}{}:
+				done = true
+			default:
+			}
+		}
+		return clock.Never
+	}
+	defer runLoop(t, l)()
+	<-overlapped
+}
+
+func TestASpareLoopMakesNoRoundWhileTheFirstKeepsUp(t *testing.T) {
+	var s spares
+	s.began.Store(int64(time.Second))
+	if _, ok := s.claim(time.Minute); ok {
+		t.Error("it began a round while the first loop was waiting for input")
+	}
+	s.firstBusy.Store(true)
+	if _, ok := s.claim(time.Second + longRound/2); ok {
+		t.Error("it began a round beside a short one")
+	}
+	_, first := s.claim(time.Second + longRound)
+	if _, second := s.claim(time.Second + longRound); !first || second {
+		t.Errorf("of two spares, the first began a round: %v, and the second: %v", first, second)
 	}
 }
 
@@ -125,7 +190,7 @@ func TestHowLongTheLoopWaitsForTheDiskAlone(t *testing.T) {
 		{"the gap ends soon", false, true, soon, soon},
 	} {
 		l := newTestLoop(t, &idleStore{inGap: c.inGap})
-		l.syncing = c.syncing
+		l.syncing.Store(c.syncing)
 		if got := l.diskWait(busy, c.idle); got != c.want {
 			t.Errorf("%s: the loop waits for %v, want %v", c.name, got, c.want)
 		}
@@ -133,7 +198,7 @@ func TestHowLongTheLoopWaitsForTheDiskAlone(t *testing.T) {
 }
 
 func TestOnlyTheSyncEndsAWaitForTheDisk(t *testing.T) {
-	l := newTestLoop(t, nil)
+	l := newTestLoop(t, new(idleStore))
 	raised := func() bool { return len(l.poller.Wait(0)) > 0 }
 	if !l.inbox.mayWait(syncFinished) {
 		t.Fatal("an empty inbox allows no wait")
@@ -142,7 +207,7 @@ func TestOnlyTheSyncEndsAWaitForTheDisk(t *testing.T) {
 	if raised() || !l.inbox.mayWait(syncFinished) || l.inbox.mayWait(ordinary) {
 		t.Fatal("ordinary work should wait for the disk, and for nothing else")
 	}
-	l.inbox.post(func() {}, syncFinished)
+	l.inbox.note(syncFinished)
 	if !raised() {
 		t.Fatal("the end of the sync woke nobody")
 	}
@@ -150,11 +215,11 @@ func TestOnlyTheSyncEndsAWaitForTheDisk(t *testing.T) {
 
 func TestAFullInboxRefusesClients(t *testing.T) {
 	in, call := &inbox{limit: itemBytes}, []submission{{call: new(transport.Call)}}
-	if !in.submit(call) || in.submit(call) {
+	if !in.admit(call) || in.admit(call) {
 		t.Error("it should take one call, and refuse the next")
 	}
-	in.swap(new(inboxItems))
-	if !in.submit(call) {
+	in.take(true)
+	if !in.admit(call) {
 		t.Error("it should take a call again in the next round")
 	}
 }
@@ -162,10 +227,10 @@ func TestAFullInboxRefusesClients(t *testing.T) {
 func TestLargeCallsLeaveRoomInTheInboxForSmallOnes(t *testing.T) {
 	in := &inbox{limit: wire.MaxValueBytes}
 	large := []submission{{call: &transport.Call{Request: wire.Request{Op: wire.Put, Value: make([]byte, wire.MaxValueBytes)}}}}
-	if !in.submit(large) || in.submit(large) {
+	if !in.admit(large) || in.admit(large) {
 		t.Error("it should take one large call, and refuse the next")
 	}
-	if !in.submit([]submission{{call: new(transport.Call)}}) {
+	if !in.admit([]submission{{call: new(transport.Call)}}) {
 		t.Error("it refused a small call")
 	}
 }

@@ -57,7 +57,7 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 	for interval := diskWaitInterval; clock.Sleep(ctx, clock.Aligned(interval)); {
 		now := h.db.FileReadTime()
 		processors := min(usual, cores.Usable()+1)
-		h.shardPool.fit(processors)
+		h.loop.spares.room.Store(int32(loopsFor(processors)))
 		runtime.GOMAXPROCS(processors + spare.step(now-before, interval)) // This does nothing unless the number changes.
 		interval = diskWaitInterval
 		if now == before {

@@ -38,7 +38,7 @@ type cluster struct {
 	noisy         bool
 	snapshotsHeld bool // Transfers stay alive but send nothing.
 
-	// sideBySide gives each shard's turn a goroutine, for the race detector to watch.
+	// sideBySide gives each loop a goroutine, for the race detector to watch.
 	// The seed then no longer decides the run.
 	sideBySide bool
 	copies     bool       // See RunWithCopies.

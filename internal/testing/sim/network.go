@@ -61,6 +61,8 @@ func (n *network) reconnect(from, to ranges.NodeID) {
 // Send implements store.Env.
 func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 	c := p.c
+	c.inShards.Lock()
+	defer c.inShards.Unlock()
 	if m.Kind != wire.KindHeartbeat {
 		c.net.lastTalk, c.net.lastSaid = c.now, m.Append(c.net.lastSaid[:0])
 		p.checkSent(m)

@@ -21,6 +21,7 @@ type profile struct {
 
 	// Small ones leave replicas waiting after a turn, as a busy node does. Zero is the store's default.
 	shards, advancesPerTurn int
+	loops                   int // Zero is one whose turns take no time.
 	maxPinnedBytes          int64
 
 	unsettle float64 // The chance that a replica leaves Raft's steady path when it advances.
@@ -142,6 +143,7 @@ func drawProfile(d dice) profile {
 	}
 	p.mixedConnections = true
 	p.unsettle = sometimes(d, 0.5, 0.01, 0.1, 0.5)
+	p.loops = sometimes(d, 0.5, 2, 3)
 	return p
 }
 

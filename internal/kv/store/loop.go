@@ -1,0 +1,149 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+const (
+	// alarmGrain lets alarms that are close share one wake-up.
+	alarmGrain = clock.Time(time.Millisecond)
+
+	// A loop whose step has lasted heldUpAfter has most likely lost its core. The others
+	// then put off tending the store, which would have them all wait for it, but for no longer than tendEvery.
+	heldUpAfter = 500 * time.Microsecond
+
+	// maxPrefetched replicas, at 2 KB each, fit the cache of any core.
+	maxPrefetched = 128
+)
+
+// A Loop takes turns at a store's work, on one goroutine at a time. A store may have any number, side by side.
+//
+// No loop owns a shard for longer than a step. In a turn it claims each shard that has work, and passes over those that
+// another loop has claimed. So no loop waits for another's replicas, and a busy range or a thread that has lost its core
+// holds up one step's shards. The loops meet only for Store.tend. See journal/decisions/several-loops.md.
+type Loop struct {
+	store *Store
+	now   clock.Time
+	first int // The shard at which its turns begin.
+	seen  int // How many shards this turn has looked at.
+
+	stepping atomic.Int64 // A clock.Time: when its step began, or zero between steps.
+
+	claimed    []*shard
+	cold       []*replica.Replica
+	prefetched uint64 // Keeps the compiler from dropping the loads of prefetching.
+}
+
+// NewLoop returns the i-th of n loops. Each begins its turns at another shard, so that shards tend to stay on their cores.
+// No loop may be running.
+func (s *Store) NewLoop(i, n int) *Loop {
+	l := &Loop{store: s, first: i * len(s.shards) / n}
+	s.scheduler.loops = append(s.scheduler.loops, l)
+	return l
+}
+
+// Turn is Loop.Turn, for a caller that needs only one loop.
+func (s *Store) Turn() clock.Time { return s.soleLoop.Turn() }
+
+// Turn does the work that is due, and returns when to call it next at the latest. It is Begin, every Step, and End.
+func (l *Loop) Turn() clock.Time {
+	for l.Begin(); l.Step(); {
+	}
+	return l.End()
+}
+
+// Begin starts a turn with what has been posted.
+func (l *Loop) Begin() {
+	t := &l.store.scheduler
+	l.now, l.seen = l.store.env.Now(), 0
+	sole := t.turning.Add(1) == 1
+	if sole && t.hasPosts() {
+		t.hurry()
+	}
+	l.tendIfDue(0)
+}
+
+// tendIfDue has the store tended if that is due by then. It reports false if it has left that to a loop that is held up.
+func (l *Loop) tendIfDue(by clock.Time) bool {
+	s, t := l.store, &l.store.scheduler
+	if !t.dueBy(by) {
+		return true
+	}
+	now := s.env.Now()
+	for _, other := range t.loops {
+		if since := clock.Time(other.stepping.Load()); since != 0 && now.Sub(since) > heldUpAfter && now.Sub(clock.Time(t.tendedAt.Load())) < 2*tendEvery {
+			return false
+		}
+	}
+	t.alone(func() {
+		if t.dueBy(by) { // Another loop may have come first.
+			s.tend()
+		}
+	})
+	return true
+}
+
+// Step gives a few shards their turn, and reports false if there was none left to give one.
+// It takes several only if they have little to do, since prefetching pays only for many replicas at once.
+func (l *Loop) Step() bool {
+	s := l.store
+	synced := s.node.Log.Synced()
+	for load := 0; l.seen < len(s.shards) && load < s.advancesPerTurn; l.seen++ {
+		sh := s.shards[(l.first+l.seen)%len(s.shards)]
+		if n := sh.load(l.now, synced); n > 0 && sh.claim() {
+			l.claimed, load = append(l.claimed, sh), load+n
+		}
+	}
+	if len(l.claimed) == 0 {
+		return false
+	}
+	s.scheduler.beside(l.turnClaimed)
+	l.claimed = l.claimed[:0]
+	l.tendIfDue(0)
+	return true
+}
+
+func (l *Loop) turnClaimed() {
+	for _, sh := range l.claimed {
+		sh.mailbox.collect(&sh.mail)
+	}
+	l.now = l.store.env.Now() // No request or message that has been collected is newer.
+	l.stepping.Store(int64(l.now))
+	defer l.stepping.Store(0)
+	for _, sh := range l.claimed {
+		l.cold = sh.appendCold(l.cold)
+	}
+	l.prefetched = replica.Prefetch(l.cold[:min(len(l.cold), maxPrefetched)])
+	l.cold = emptied(l.cold)
+	for _, sh := range l.claimed {
+		sh.turn(l.now)
+		sh.release()
+	}
+}
+
+// End starts a sync of the log if one is due, and returns when the next turn is. What another loop is working on is for that loop to report.
+func (l *Loop) End() clock.Time {
+	s, t := l.store, &l.store.scheduler
+	last := t.turning.Add(-1) == 0
+	if last || s.node.Log.CacheFull() {
+		t.hurry()
+	}
+	tended := l.tendIfDue(l.now)
+	next := clock.Never
+	t.beside(func() { next = min(s.groupCommit(s.env.Now(), false), s.answerProbes(l.now)) })
+	if tended {
+		next = min(next, clock.Time(t.tendAt.Load()))
+		if t.dueBy(0) {
+			return l.now
+		}
+	}
+	synced := s.node.Log.Synced()
+	for _, sh := range s.shards {
+		next = min(next, sh.next(l.now, synced))
+	}
+	return next
+}
