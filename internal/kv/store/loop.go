@@ -62,9 +62,10 @@ func (l *Loop) Begin() {
 	l.now, l.seen = l.store.env.Now(), 0
 	sole := t.turning.Add(1) == 1
 	if sole && t.hasPosts() {
-		t.hurry()
+		t.alone(l.store.settle) // The rest waits for End, so that no sync begins just before this turn's appends.
+	} else {
+		l.tendIfDue(0)
 	}
-	l.tendIfDue(0)
 }
 
 // tendIfDue has the store tended if that is due by then. It reports false if it has left that to a loop that is held up.

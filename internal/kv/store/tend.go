@@ -18,6 +18,9 @@ const (
 
 	// tendEvery is how long loops that never all rest may put off what can wait, but must be done alone.
 	tendEvery = 25 * time.Millisecond
+
+	// atEnd has always come, and so has the store tended at the end of the next turn.
+	atEnd = clock.Time(1)
 )
 
 // A gate keeps the work on the store as a whole apart from the work on its shards.
@@ -107,7 +110,7 @@ func (t *scheduler) runPosted(now clock.Time) {
 	t.mu.Lock()
 	t.posted, t.running = t.running, t.posted
 	t.tendedAt.Store(int64(now))
-	t.tendBy.Store(int64(now.Add(tendEvery)))
+	t.tendBy.Store(int64(atEnd))
 	t.mu.Unlock()
 	for _, f := range t.running {
 		f()
@@ -115,8 +118,8 @@ func (t *scheduler) runPosted(now clock.Time) {
 	t.running = emptied(t.running)
 }
 
-// tend does all the work that needs the whole store. It runs alone.
-func (s *Store) tend() {
+// settle does what shards have put off, and what has been posted. It runs alone.
+func (s *Store) settle() {
 	t := &s.scheduler
 	s.refreshNow()
 	for _, sh := range s.shards {
@@ -129,7 +132,12 @@ func (s *Store) tend() {
 		}
 	}
 	t.runPosted(s.clock())
+}
 
+// tend does all the work that needs the whole store. It runs alone.
+func (s *Store) tend() {
+	s.settle()
+	t := &s.scheduler
 	now := s.refreshNow()
 	next := min(s.shed(now), s.tickLeftovers(now), s.histories.tick(now))
 	next = min(next, s.early.tick(now, s), s.tickWaiting(now), s.forwards.tick(now), s.tickCleanup(now), s.tickScans(now), s.tickDisk(now))
@@ -147,9 +155,7 @@ func (s *Store) tend() {
 	t.tendAt.Store(int64(min(next, s.node.Peers.Probe(now, uint64(s.disk.shown), s.sendProbe)))) // No probe is worth stopping other loops.
 	s.now = 0
 
-	if by := t.tendBy.Load(); int64(next) < by {
-		t.tendBy.CompareAndSwap(by, int64(next)) // It fails only if Post has lowered it further.
-	}
+	t.tendBy.CompareAndSwap(int64(atEnd), int64(max(min(next, now.Add(tendEvery)), atEnd))) // It fails only if more has been posted.
 }
 
 // clock returns the time at which the work began that is running alone, or else that of the first call since then.
