@@ -12,7 +12,7 @@ import (
 func (h *host) RangeEnd(key []byte) string { return h.store.env.RangeEnd(key) }
 
 func (h *host) Call(req wire.Request, timeout time.Duration, done func(wire.Response)) {
-	h.later(func(s *Store) { s.env.Call(req, timeout, done) })
+	h.store.env.Call(req, timeout, func(resp wire.Response) { h.mailbox.addCall(func() { done(resp) }) })
 }
 
 // Transactions returns what the store's leaders share about transactions. Any goroutine may use it.

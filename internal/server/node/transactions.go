@@ -29,7 +29,8 @@ func (e env) Call(req wire.Request, timeout time.Duration, done func(wire.Respon
 		if err != nil {
 			resp = wire.Response{Code: wire.Unknown, Detail: router.Reason(err)}
 		}
-		e.loop.post(func() { done(resp) })
+		done(resp)
+		e.loop.wake()
 	})
 }
 

@@ -30,6 +30,8 @@ func (p *process) RangeEnd(key []byte) string {
 
 // Call implements store.Env.
 func (p *process) Call(req wire.Request, timeout time.Duration, done func(wire.Response)) {
+	p.c.inShards.Lock()
+	defer p.c.inShards.Unlock()
 	req.ID = wire.WriteID{Session: 1, Seq: 1} // A router gives it one, which no range looks at.
 	call := &rangeCall{from: p, req: req, done: done}
 	p.c.after(timeout, func() { call.end(wire.Response{Code: wire.Unknown}) })
@@ -99,7 +101,7 @@ func (call *rangeCall) attempt() {
 		to.store.Submit(&req, func(resp wire.Response) {
 			c.inShards.Lock()
 			defer c.inShards.Unlock()
-			to.afterTurn = append(to.afterTurn, func() { call.answer(to, &req, resp, retryIn) })
+			to.later(func() { call.answer(to, &req, resp, retryIn) })
 		})
 	})
 }
