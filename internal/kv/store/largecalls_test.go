@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,36 +8,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
-
-func TestLargeAndSmallWritesHaveLimitsOfTheirOwn(t *testing.T) {
-	const limit = 4 << 20
-	l := newLone(t)
-	s, err := Open(Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1)), LargeCallBytes: limit}, l, l.log, l)
-	l.must(err)
-	l.run(s, time.Second)
-	var session wire.SessionID
-	put := func(count, size int) (applied *int) {
-		applied = new(int)
-		for range count {
-			session++
-			req := &wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), Value: make([]byte, size), Deadline: clock.Never}
-			req.ID = wire.WriteID{Session: session, Seq: 1}
-			s.Submit(req, func(resp wire.Response) {
-				if resp.Code == wire.OK {
-					*applied++
-				}
-			})
-		}
-		return applied
-	}
-	for range 2 { // The room comes back.
-		before, large, after := put(5000, 1), put(12, wire.MaxValueBytes), put(100, 1)
-		l.run(s, 100*time.Millisecond)
-		if *before != 5000 || *after != 100 || *large != limit/2/wire.MaxValueBytes {
-			t.Errorf("%d small writes were applied, then %d large ones, and then %d small ones", *before, *large, *after)
-		}
-	}
-}
 
 func TestFewLargeWritesAreTakenWhileAFollowerIsBehind(t *testing.T) {
 	const limit, size = 8 << 20, 255 << 10
@@ -72,5 +41,25 @@ func TestFewLargeWritesAreTakenWhileAFollowerIsBehind(t *testing.T) {
 	trio.unsent[follower] = 0
 	if large := put(12, size); large != 12 {
 		t.Errorf("once it had caught up, %d of 12 large writes were applied", large)
+	}
+}
+
+// They pass the ledger of the node that forwards them, and not this one's.
+func TestForwardedLargeWritesHaveALimit(t *testing.T) {
+	const limit = 4 << 20
+	l := newLone(t)
+	w := l.openWriter(Config{LargeCallBytes: limit})
+	for range 2 { // The room comes back.
+		for range 12 {
+			req := w.next(wire.Request{Op: wire.Put, Value: make([]byte, wire.MaxValueBytes), Stamp: time.Second})
+			w.forwards.serve(2, &wire.Forward{Boot: 1, Token: uint64(w.session), LeaderBoot: 1, Request: req})
+		}
+		if taken := w.forwards.largeBytes.Load() / wire.MaxValueBytes; taken != 2 {
+			t.Errorf("%d were taken", taken)
+		}
+		l.run(w.Store, 100*time.Millisecond)
+		if left := w.forwards.largeBytes.Load(); left != 0 {
+			t.Errorf("%d bytes are still counted", left)
+		}
 	}
 }

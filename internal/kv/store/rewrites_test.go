@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
@@ -17,6 +19,8 @@ type writer struct {
 	*Store
 	session wire.SessionID
 	answers map[wire.Code]int
+	ledger  *admission.Ledger[struct{}]
+	client  admission.Client
 }
 
 func (l *lone) openWriter(cfg Config) *writer {
@@ -25,7 +29,7 @@ func (l *lone) openWriter(cfg Config) *writer {
 	l.must(err)
 	s.node.Settings.ClusterVersion = version.Binary
 	l.run(s, time.Second)
-	return &writer{Store: s, answers: map[wire.Code]int{}}
+	return &writer{Store: s, answers: map[wire.Code]int{}, ledger: admission.NewLedger[struct{}](1), client: admission.Client{Party: 1}}
 }
 
 func (w *writer) next(req wire.Request) *wire.Request {
@@ -38,11 +42,18 @@ func (w *writer) count(resp wire.Response) { w.answers[resp.Code]++ }
 
 func (w *writer) write(req wire.Request) { w.Submit(w.next(req), w.count) }
 
-// writeInTurn is write for a connection, which waits as Pace tells it to.
+// pace returns how long a connection must wait before it submits req.
+func (w *writer) pace(req *wire.Request, from *admission.Client) time.Duration {
+	gap, weight := w.SessionGap(req)
+	w.ledger.Advance(w.env.Now(), func() admission.Load { return admission.Load{} })
+	return w.ledger.SessionTurn(from, req, weight, gap)
+}
+
+// writeInTurn is write for a connection, which waits for its turn.
 func (l *lone) writeInTurn(w *writer, write wire.Request) {
 	req := w.next(write)
 	req.Since = l.now
-	l.run(w.Store, w.Pace(req, wire.ClientQueue))
+	l.run(w.Store, w.pace(req, &w.client))
 	w.Submit(req, w.count)
 }
 
@@ -146,54 +157,64 @@ func TestOnlyNewSessionsWaitAndNoneForLong(t *testing.T) {
 	}
 	l.run(w.Store, 100*time.Millisecond)
 	used := w.next(put)
-	gap := w.Pace(used, wire.ClientQueue)
+	gap := w.pace(used, &admission.Client{Party: 1})
 	for range 10_000 { // Each hangs up at once.
-		w.Pace(w.next(put), wire.ClientQueue)
+		w.pace(w.next(put), &admission.Client{Party: 1})
 	}
-	if wait := w.Pace(w.next(put), wire.ClientQueue); gap == 0 || wait > maxPaceWait {
+	if wait := w.pace(w.next(put), &admission.Client{Party: 1}); gap == 0 || wait > admission.MaxWait {
 		t.Errorf("a new session waits for %v alone, and for %v in a crowd", gap, wait)
 	}
-	if wait := w.Pace(w.next(put), wire.NodeQueue); wait > gap {
+	if wait := w.pace(w.next(put), new(admission.Client)); wait > 3*gap {
 		t.Errorf("a node's new session waits for %v behind the clients'", wait)
 	}
-	if wait := w.Pace(used, wire.ClientQueue) + w.Pace(w.next(wire.Request{Op: wire.Get}), wire.ClientQueue); wait != 0 {
+	if wait := w.pace(used, &admission.Client{Party: 1}) + w.pace(w.next(wire.Request{Op: wire.Get}), &admission.Client{Party: 1}); wait != 0 {
 		t.Errorf("a session that is in use and a read wait for %v", wait)
 	}
 	used.Range++
-	if w.Pace(used, wire.ClientQueue) == 0 {
+	if w.pace(used, &admission.Client{Party: 1}) == 0 {
 		t.Error("the same session is not new to another range")
 	}
 }
 
-// expectBurstPassesAFlood has one connection open a session for each of its callers, while many others take turns in queue.
+// expectBurstPassesAFlood has one connection open a session for each of its callers, while many others take turns.
 // The gap is that of a node of 128 MiB. A Go client refuses a call that has waited a second for credit.
-func expectBurstPassesAFlood(t *testing.T, queue wire.Queue) {
-	const callers, connections = 64, 200
+func expectBurstPassesAFlood(t *testing.T, earlierRounds int, flood func(i int) *admission.Client) {
+	const callers = 64
 	l := newLone(t)
 	w := l.openWriter(Config{})
-	put, began := wire.Request{Op: wire.Put}, l.now
+	open := func(i int) time.Duration {
+		w.sessionGap.Store(int64(100 * time.Microsecond))
+		return w.pace(w.next(wire.Request{Op: wire.OrderedGet}), flood(i))
+	}
+	var turns [floodConnections]clock.Time
+	for range earlierRounds * floodConnections {
+		i := slices.Index(turns[:], slices.Min(turns[:]))
+		l.now = max(l.now, turns[i])
+		turns[i] = l.now.Add(open(i))
+	}
+	began := l.now
 	for range callers {
-		w.pacer.gap.Store(int64(100 * time.Microsecond))
-		for range connections {
-			w.Pace(w.next(wire.Request{Op: wire.OrderedGet}), queue)
+		for i := range floodConnections {
+			open(i)
 		}
-		l.run(w.Store, w.Pace(w.next(put), wire.ClientQueue))
+		l.run(w.Store, w.pace(w.next(wire.Request{Op: wire.Put}), &w.client))
 	}
 	if took := l.now.Sub(began); took > time.Second {
 		t.Errorf("the last caller waits for %v", took)
 	}
 }
 
+const floodConnections = 200
+
+// The flood has the client's own credential.
 func TestABurstOfNewSessionsDoesNotWaitForAFlood(t *testing.T) {
-	expectBurstPassesAFlood(t, wire.FloodQueue)
+	flood := slices.Repeat([]admission.Client{{Party: 1}}, floodConnections)
+	expectBurstPassesAFlood(t, 50, func(i int) *admission.Client { return &flood[i] })
 }
 
-// Its connections have not waited for long, so they are not known to flood.
+// Its connections have not waited for long, so only their credential tells them from the client's.
 func TestABurstOfNewSessionsDoesNotWaitForAFloodOfNewConnections(t *testing.T) {
-	if knownbug.Expect(t, "flood-takes-the-turns", "the last caller waits") {
-		return
-	}
-	expectBurstPassesAFlood(t, wire.ClientQueue)
+	expectBurstPassesAFlood(t, 0, func(int) *admission.Client { return &admission.Client{Party: 2} })
 }
 
 func TestSessionsKeepLongValuesOnlyWithinTheirLimit(t *testing.T) {
@@ -202,10 +223,16 @@ func TestSessionsKeepLongValuesOnlyWithinTheirLimit(t *testing.T) {
 	w := l.openWriter(Config{SessionBudget: limit / 3, MaxSessionBytes: limit, LargeCallBytes: limit / 6})
 	value := make([]byte, wire.MaxValueBytes)
 	w.write(wire.Request{Op: wire.Put, Value: value})
+	ledger := admission.NewLedger[int](limit / 6)
 	for range 20 {
 		l.run(w.Store, 50*time.Millisecond)
+		ledger.Advance(l.now, func() admission.Load { return admission.Load{} })
+		ledger.Due() // It refuses those that have found no room.
 		for range 20 {
-			w.write(wire.Request{Op: wire.Expire, Options: wire.Options{Flags: wire.ReturnOld, Room: wire.MaxValueBytes}})
+			req := w.next(wire.Request{Op: wire.Expire, Options: wire.Options{Flags: wire.ReturnOld, Room: wire.MaxValueBytes}})
+			if e := (&admission.Entry{Claim: admission.ClaimOf(0, req, wire.MaxValueBytes)}); ledger.Enter(&w.client, 0, e, 0) == admission.Start {
+				w.Submit(req, func(resp wire.Response) { ledger.End(e, resp.Code) })
+			}
 		}
 	}
 	l.run(w.Store, 50*time.Millisecond)

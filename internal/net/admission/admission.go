@@ -1,26 +1,24 @@
-// Package admission is admission control: it decides how much work a node's clients may have in
-// flight, and what becomes of the rest. It is the only such control, for the Go client and for
-// the Redis port.
+// Package admission decides how much work a node's clients may have in flight, and what becomes
+// of the rest, for the Go client and for the Redis port.
 //
-// A call is sent only with credit. A connection's credit is what the node answers on it
-// in one [Horizon], plus the portion of a [Pool] that the node grants it. By Little's law,
-// the first part keeps the connection's calls waiting for about Horizon, wherever they queue:
-// in a socket, on the node or at its followers. The second part lets a connection start and
+// Each node has one [Ledger]. It reserves each write's room and session as the write arrives, keeps the writes for
+// which there is none, and refuses those that have waited too long. It also grants credit, so that nearly all
+// that must wait does so unsent, in a [Turnstile] at the caller's end of the connection.
+//
+// A connection's credit is what the node answers on it in one [Horizon], plus the portion of a [Pool] that the
+// Ledger grants it. By Little's law, the first part keeps the connection's calls waiting for about Horizon, wherever
+// they queue: in a socket, on the node or at its followers. The second part lets a connection start and
 // grow. It is the same for all connections, so busy ones converge on equal rates, and the
-// node shrinks it while its own queueing delay is long.
+// Ledger shrinks it while calls are late. Each [Kind] of call has credit of its own.
 //
-// A call without credit waits in the connection's [Turnstile], unsent, and is refused after
-// [MaxWait]. The wait is what slows callers who retry, so nothing has to recognize them.
+// Both ends divide what they have in the same way, among parties and ranges: see [Flow] and gate.
 //
 // Lookups of routes and retries of undecided writes need credit too, or a node that is late would
 // bring more work on itself. Pings need none, and [Turnstile.TimeoutFactor] bounds those.
 //
-// The Pool is on the node, and each Turnstile is at the caller's end of a connection. Package transport
-// drives both. The choice to send a call or queue it is made in package router, by sendWithCredit.
-//
 // The package does no I/O, reads no clock and takes no lock. Callers pass in the time,
-// serialize their calls, and give back each Ticket once. Package transport does so in credit.go.
-// See journal/decisions/admission.md.
+// serialize their calls, and give back each Ticket once. Package transport does so in port.go and credit.go.
+// See journal/decisions/ledger.md.
 package admission
 
 import (
@@ -41,26 +39,36 @@ const (
 // A Kind of call has credit of its own, so that reads never wait for writes.
 type Kind uint8
 
-// The kinds. A question that precedes a write counts as that write.
+// The kinds. A write is large if it, or the value that it may return, has over largeBytes.
 const (
 	Reads Kind = iota
 	Writes
+	LargeWrites
 	Kinds
+
+	largeBytes = 4 << 10
 )
 
-// KindOf returns the Kind of req.
-func KindOf(req *wire.Request) Kind {
-	if req.Op.Writes() || req.Options.Has(wire.ReturnClock) {
-		return Writes
+func (k Kind) String() string { return [...]string{"reads", "writes", "large writes"}[k] }
+
+// ClaimOf returns what req needs if it is made for party, and its answer is expected to hold so many bytes.
+func ClaimOf(party Party, req *wire.Request, answerBytes int) Claim {
+	bytes := req.Size() + answerBytes
+	claim := Claim{Flow: FlowOf(party, req.Range), Cost: CostOf(req.Op.Writes(), bytes)}
+	if req.Op.Writes() {
+		claim.Kind = Writes
+		if bytes > largeBytes {
+			claim.Kind = LargeWrites
+		}
 	}
-	return Reads
+	return claim
 }
 
 // A Claim is the credit that one call needs.
 type Claim struct {
-	Kind Kind
 	Flow Flow
 	Cost Cost
+	Kind Kind
 
 	// Prelude marks a question that holds the credit of the write behind it. Its answer earns none.
 	Prelude bool

@@ -40,29 +40,17 @@ func TestLongRoundsShrinkThePool(t *testing.T) {
 	}
 }
 
-// A hundred connections each have a call of 1 MiB in flight, which is fifty times their portion.
-func TestSmallCallsGetAPortionLikeLargeOnes(t *testing.T) {
+// Each write takes 130 ms for the node's work as a follower, however few there are.
+func TestLatenessThatCreditCannotMendCostsNoThroughput(t *testing.T) {
+	const perPeriod = 800 * WriteCost
 	var p Pool
-	members, large := make([]Member, 101), CostOf(true, 1<<20)
-	for range 3 * reviewsPerHeadcount {
-		p.Review(1, 1)
-		for i := range members {
-			p.Heard(&members[i])
-			if i > 0 {
-				p.Sent(&members[i], large)
-			}
-		}
+	for range 100 {
+		p.Review(perPeriod, 0)
 	}
-	if portion := p.Heard(&members[0]).Portion; portion < large/3 || portion > large/2+p.BarePortion() {
-		t.Errorf("beside calls that cost %d, the portion is %d", large, portion)
+	for range 100 {
+		p.Review(perPeriod, perPeriod)
 	}
-	for range 2 * reviewsPerHeadcount {
-		p.Review(1, 1)
-		for i := range members {
-			p.Heard(&members[i])
-		}
-	}
-	if portion := p.Grant().Portion; portion != leastPool/101 {
-		t.Errorf("once they have ended, the portion is %d", portion)
+	if credit, needed := p.Grant().Portion+perPeriod/2, perPeriod*130/100; credit < needed {
+		t.Errorf("the credit is %d, and %d must be in flight", credit, needed)
 	}
 }

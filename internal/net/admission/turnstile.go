@@ -46,8 +46,8 @@ func NewTurnstile[T any]() Turnstile[T] {
 // SetGrant takes in the node's latest Grant.
 func (t *Turnstile[T]) SetGrant(grant Grant) { t.gate.grant, t.gate.unsettled = grant, true }
 
-// Congested reports whether the node's latest Grant says that its calls have been late.
-func (t *Turnstile[T]) Congested() bool { return t.gate.grant.Congested }
+// Grant returns the node's latest Grant.
+func (t *Turnstile[T]) Grant() Grant { return t.gate.grant }
 
 // TimeoutFactor returns by what factor a client should lengthen its waits before it pings the node, and before it
 // takes the node for silent. A ping needs no credit, so this is what bounds the pings of all clients

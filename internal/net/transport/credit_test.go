@@ -15,7 +15,6 @@ import (
 func TestALateNodeTakesCreditAwayAndGivesItBack(t *testing.T) {
 	t.Parallel()
 	var isLate atomic.Bool
-	var all, late admission.Cost
 	s, addr := listen(t, nil)
 	s.Activate(Services{
 		Self: self,
@@ -24,13 +23,12 @@ func TestALateNodeTakesCreditAwayAndGivesItBack(t *testing.T) {
 				echo(who, c)
 			}
 		}),
-		Served: func() (admission.Cost, admission.Cost) {
-			all++
+		Room: Room{Load: func() (l admission.Load) {
 			if isLate.Load() {
-				late++
+				l.Lag = time.Hour
 			}
-			return all, late
-		},
+			return l
+		}},
 	})
 	c := connect(t, addr, nil)
 	roundTrip(t, c, "k")
@@ -103,8 +101,10 @@ func TestANodeWithThousandsOfClientsIsGivenLongerToAnswer(t *testing.T) {
 		time.Sleep(2 * silentTicks * watchTick) // Pings go unanswered meanwhile.
 		echo(who, c)
 	})})
+	port := s.services.Load().port
 	for range 4000 {
-		s.grantor.open()
+		port.lock().Open()
+		port.unlock(false)
 	}
 	roundTrip(t, connect(t, addr, nil), "the first call")
 }
@@ -120,29 +120,5 @@ func TestEveryCallerOfPingIsToldOnce(t *testing.T) {
 			}
 		}
 		told.Wait()
-	}
-}
-
-func TestAConnectionsFirstLargeCallRaisesTheOthersPortion(t *testing.T) {
-	served := make(chan struct{}, 1)
-	s, addr := listen(t, nil)
-	s.Activate(Services{Self: self, Clients: serveFunc(func(who Principal, c *Call) {
-		echo(who, c)
-		served <- struct{}{}
-	})})
-	s.grantor.mu.Lock()
-	for range 100 {
-		s.grantor.pool.Heard(new(admission.Member))
-	}
-	s.grantor.periodEnds = time.Hour // So the headcount stands, and no ping renews the grant.
-	s.grantor.mu.Unlock()
-	req := &wire.Request{Op: wire.Put, Range: 2, Key: []byte("k"), Value: make([]byte, wire.MaxValueBytes), ID: wire.WriteID{Session: 1, Seq: 1}}
-	for connect(t, addr, nil).Send(req, clock.Now().Add(time.Hour), make(waiter, 2)) == ErrStale { // On a slow machine.
-	}
-	<-served
-	s.grantor.mu.Lock()
-	defer s.grantor.mu.Unlock()
-	if pool := &s.grantor.pool; pool.Grant().Portion <= pool.BarePortion() {
-		t.Errorf("the portion is still %d", pool.Grant().Portion)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -17,52 +18,22 @@ func TestACallThatWaitsForItsTurnHoldsUpOnlyThoseBehindIt(t *testing.T) {
 			served <- string(c.Request.Key)
 			echo(who, c)
 		}),
-		Pace: func(req *wire.Request, _ wire.Queue) time.Duration {
-			return map[string]time.Duration{"paced": pause, "stuck": time.Hour}[string(req.Key)]
-		},
+		Room: Room{Sessions: func(req *wire.Request) (time.Duration, int) {
+			return map[string]time.Duration{"paced": 2 * pause}[string(req.Key)], 1
+		}},
 	})
 	c, began := connect(t, addr, nil), time.Now()
 	keys := []string{"before", "paced", "behind"}
-	for _, key := range append(keys, "stuck") {
-		ask(t, c, key)
+	for i, key := range keys {
+		req := &wire.Request{Op: wire.Put, Range: 2, Key: []byte(key), ID: wire.WriteID{Session: wire.SessionID(1 + i), Seq: 1}}
+		for c.Send(req, clock.Never, make(waiter, 2)) != nil { // On a slow machine.
+			_ = c.Ping(func() {})
+			time.Sleep(time.Millisecond)
+		}
 	}
 	for _, want := range keys {
 		if got := <-served; got != want || want == "paced" && time.Since(began) < pause {
 			t.Fatalf("%s is served after %v, and %s is next", got, time.Since(began), want)
 		}
-	}
-	ask(t, connect(t, addr, nil), "other")
-	if got := <-served; got != "other" {
-		t.Errorf("%s is served", got)
-	}
-	s.Close() // It must not wait for the turn.
-}
-
-func TestOnlyAConnectionThatKeepsWaitingIsTakenForAFlood(t *testing.T) {
-	const turn = 100 * time.Millisecond
-	queues := make(chan wire.Queue, 1)
-	s, addr := listen(t, nil)
-	s.Activate(Services{
-		Self: self, Clients: serveFunc(echo),
-		Pace: func(_ *wire.Request, queue wire.Queue) time.Duration {
-			queues <- queue
-			return turn
-		},
-	})
-	next := func(c *Conn) wire.Queue {
-		ask(t, c, "k")
-		return <-queues
-	}
-	flood := connect(t, addr, nil)
-	if first, second := next(flood), next(flood); first != wire.ClientQueue || second != wire.ClientQueue {
-		t.Error("one wait makes a flood")
-	}
-	for turns := 2; next(flood) != wire.FloodQueue; turns++ {
-		if turns == 100 {
-			t.Fatal("no number of waits makes a flood")
-		}
-	}
-	if next(connect(t, addr, nil)) != wire.ClientQueue {
-		t.Error("another connection is taken for the flood")
 	}
 }

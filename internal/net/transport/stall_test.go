@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/net/quota"
 )
 
@@ -17,7 +18,7 @@ func TestStalledAndIdleClientsAreDropped(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ours, theirs := net.Pipe()
-			go serveClient(t.Context(), ours, accountFor(ours), &Services{Clients: echo}, new(grantor))
+			go serveClient(t.Context(), ours, accountFor(ours), &Services{Clients: echo, port: newPort(Room{})}, version.Binary)
 			began := time.Now()
 			io.WriteString(theirs, sent)
 			io.Copy(io.Discard, theirs)

@@ -24,11 +24,12 @@ func (c *call) claim() admission.Claim {
 	if c.req.Op == wire.Get && c.chained != nil {
 		answer = max(answer, int(c.chained.answerBytes))
 	}
-	flow := admission.FlowOf(c.credit.party, c.home.id)
+	claim := admission.ClaimOf(c.credit.party, &c.req, answer)
+	claim.Flow = admission.FlowOf(c.credit.party, c.home.id) // A key queue's request names no range until it is sent.
 	if c.credit.urgent {
-		flow = flow.Urgent()
+		claim.Flow = claim.Flow.Urgent()
 	}
-	return admission.Claim{Kind: admission.KindOf(&c.req), Flow: flow, Cost: admission.CostOf(c.req.Op.Writes(), c.req.Size()+answer)}
+	return claim
 }
 
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have

@@ -84,7 +84,7 @@ func (a *clockAsk) conclude(resp *wire.Response, news bool) {
 		c.fail(context.DeadlineExceeded) // A write sent with no time for its answer would end as unknown.
 		return
 	}
-	c.sendAttempt(a.target)
+	c.sendOrBook(a.target)
 }
 
 // serves reports whether a late answer to a, which may be nil, will still do for a write to home.

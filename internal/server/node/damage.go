@@ -166,7 +166,7 @@ func summarize(findings []salvage.Finding) control.Damage {
 // Damage implements control.Host.
 func (h *storeHost) Damage() control.Damage {
 	d := *h.damage.Load()
-	d.Warning = h.warning()
+	d.Warning = strings.Trim(h.warning()+"; "+h.meter.overload.warning(h.server.Credit(), sinceStart()), "; ")
 	return d
 }
 

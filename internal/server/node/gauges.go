@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/drover-kv/drover/internal/kv/store"
+	"github.com/drover-kv/drover/internal/net/admission"
 )
 
 // scrapeWait keeps a stuck loop from hiding the metrics that would explain it.
@@ -64,6 +65,10 @@ func (h *storeHost) collectClients(report gauge) {
 	report("client_buffer_bytes", "Requests and answers held beyond each connection's allowance.", u.Bytes)
 	report("client_expected_bytes", "A forecast of the answers to requests that are being served.", u.Expected)
 	report("client_buffer_limit_bytes", "The budget for held and expected bytes.", u.Limits.Bytes)
+	credit := h.server.Credit()
+	report("read_credit_percent", "How much of its credit for reads the node grants. It falls while they are late.", int64(100*credit[admission.Reads]))
+	report("write_credit_percent", "The same for small writes.", int64(100*credit[admission.Writes]))
+	report("large_write_credit_percent", "The same for writes of over 4 KiB.", int64(100*credit[admission.LargeWrites]))
 	report("unauthenticated_evicted_total", "Connections closed before they had authenticated, to make room for others.", u.Evicted.Guests)
 	report("clients_evicted_total", "Authenticated connections closed to make room for others.", u.Evicted.Clients)
 	report("clients_stalled_total", "Connections closed for holding scarce memory without sending or reading.", u.Evicted.Stalled)

@@ -12,7 +12,7 @@ import (
 // IO implements control.Host.
 func (h *storeHost) IO() api.IO {
 	io, m := deviceIO(h.dir.Path()), h.db.Metrics()
-	reads, _ := h.meter.read.count(0)
+	reads := h.meter.read.count()
 	io.ClientReads, io.AppliedBytes = int64(reads), m.AppliedBytes
 	io.FileReads, io.FileReadUs = m.FileReads, m.FileReadTime.Microseconds()
 	return io

@@ -62,7 +62,7 @@ func newTestLoop(t *testing.T, s interface {
 	protocol
 	Turn() clock.Time
 }) *loop {
-	l, err := newLoop(1, 1<<20, new(meter))
+	l, err := newLoop(1, new(meter))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -129,7 +129,7 @@ func TestTheLoopWakesForEachPostAndThenSleeps(t *testing.T) {
 
 // If no spare took over, this would hang.
 func TestASpareLoopTakesOverFromOneThatIsHeldUp(t *testing.T) {
-	l, err := newLoop(2, 1<<20, new(meter))
+	l, err := newLoop(2, new(meter))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -210,27 +210,5 @@ func TestOnlyTheSyncEndsAWaitForTheDisk(t *testing.T) {
 	l.inbox.note(syncFinished)
 	if !raised() {
 		t.Fatal("the end of the sync woke nobody")
-	}
-}
-
-func TestAFullInboxRefusesClients(t *testing.T) {
-	in, call := &inbox{limit: itemBytes}, []submission{{call: new(transport.Call)}}
-	if !in.admit(call) || in.admit(call) {
-		t.Error("it should take one call, and refuse the next")
-	}
-	in.take(true)
-	if !in.admit(call) {
-		t.Error("it should take a call again in the next round")
-	}
-}
-
-func TestLargeCallsLeaveRoomInTheInboxForSmallOnes(t *testing.T) {
-	in := &inbox{limit: wire.MaxValueBytes}
-	large := []submission{{call: &transport.Call{Request: wire.Request{Op: wire.Put, Value: make([]byte, wire.MaxValueBytes)}}}}
-	if !in.admit(large) || in.admit(large) {
-		t.Error("it should take one large call, and refuse the next")
-	}
-	if !in.admit([]submission{{call: new(transport.Call)}}) {
-		t.Error("it refused a small call")
 	}
 }

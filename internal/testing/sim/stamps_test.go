@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
@@ -146,6 +147,7 @@ func newLimitedScript(t *testing.T, small ranges.NodeID, limit int64) *script {
 type flooder struct {
 	*script
 	session wire.SessionID
+	port    *admission.Ledger[struct{}]
 	clock   time.Duration // The range's, as last heard.
 	answers map[wire.Code]int
 }
@@ -157,7 +159,12 @@ func (f *flooder) write(lead time.Duration) {
 		Op: wire.Delete, Range: ranges.FirstRange, Key: []byte("flood"), ID: wire.WriteID{Session: 1<<40 + f.session, Seq: 1},
 		Stamp: f.clock + lead, Deadline: clock.Never,
 	}
-	f.runFor(max(p.store.Pace(&req, wire.ClientQueue), ms))
+	if f.port == nil {
+		f.port = admission.NewLedger[struct{}](1)
+	}
+	gap, weight := p.store.SessionGap(&req)
+	f.port.Advance(clock.Time(f.now), func() admission.Load { return admission.Load{} })
+	f.runFor(max(f.port.SessionTurn(new(admission.Client), &req, weight, gap), ms))
 	p.post(0, func() {
 		p.store.Submit(&req, func(resp wire.Response) { f.clock = max(f.clock, resp.Clock); f.answers[resp.Code]++ })
 	})

@@ -165,7 +165,7 @@ func (w *waiting) takesPart(c Call, p intent.Prepare) bool {
 		}
 		return true
 	case locks && (w.State.Transactions().Bytes() > maxRangeBytes || w.node.MaxBytes != 0 && w.node.Bytes.Load() > w.node.MaxBytes):
-		w.host.Answer(c, wire.Response{Code: wire.Overloaded, Detail: "unfinished transactions hold too much memory"})
+		w.host.Answer(c, wire.ShortForTransactions.Refusal())
 		return true
 	case w.takesWatcher(c, &p):
 		return true

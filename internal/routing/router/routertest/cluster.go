@@ -76,7 +76,6 @@ type node struct {
 	server    *transport.Server
 	paused    bool
 	congested bool
-	all, late admission.Cost // What it says that it has served.
 	frozen    []ranges.Route // If set, it is cut off, and this is all that it knows.
 }
 
@@ -112,7 +111,7 @@ func (c *Cluster) Start(id ranges.NodeID) {
 	}
 	pool := quota.OrDefault(nil)
 	n := &node{Cluster: c, id: id, addr: l.Addr().String(), pool: pool, server: transport.NewServer(l, nil, pool, nil)}
-	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n, Served: n.served})
+	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n, Room: transport.Room{Load: n.load}})
 	c.locked(func() { c.nodes[id] = n })
 	c.t.Cleanup(func() {
 		c.Pause(id, false)
@@ -148,14 +147,13 @@ func (c *Cluster) Pause(id ranges.NodeID, paused bool) {
 // Congest makes a node say that all its calls are late, so that it takes credit away.
 func (c *Cluster) Congest(id ranges.NodeID) { c.locked(func() { c.nodes[id].congested = true }) }
 
-func (n *node) served() (all, late admission.Cost) {
+func (n *node) load() (l admission.Load) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.all++
 	if n.congested {
-		n.late++
+		l.Lag = time.Hour
 	}
-	return n.all, n.late
+	return l
 }
 
 // CutOff parts a node from the others, but not from clients. It learns nothing more.
