@@ -73,7 +73,7 @@ Seed 881 of the first had been redrawn, and its bug is still open. `tools/check`
 | 87 | Passed |
 | `disk-slow-election`, `net-needed-is-late`, `moves-needs-snapshots` | Silences of open bugs, as expected |
 | `clients-give-up` | **Failed.** One call was refused as overloaded, and did not wrap the error of its context, which had ended by the time that the call returned. Not traced. Its answers were right |
-| `disk-power-at-birth` | **Failed.** It wipes and starts three nodes one after another. The third, still in the old cluster, had called the other two, so `init` was refused a moment later although that cluster had gone by then. The scenario ended there |
+| `disk-power-at-birth` | **Failed.** It wipes and starts three nodes one after another. The third, still in the old cluster, had called the other two, so `init` was refused a moment later although that cluster had gone by then. The scenario ended there. `init` has since learned to wait out the call of a member that has itself been wiped |
 | 15 | Had not ended |
 
 None showed a wrong answer or a lost write. Neither failure was run again.

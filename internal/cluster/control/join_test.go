@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
@@ -101,5 +102,19 @@ func TestAFailedLookUpIsNoEvidenceThatANodeCannotBeReached(t *testing.T) {
 			t.Errorf("after %#v it answers %v", failure, err)
 		}
 		a.rpc.Close()
+	}
+}
+
+func TestInitOutwaitsTheCallOfAMemberThatHasBeenWiped(t *testing.T) {
+	wiped := waitingAt(t, 2).Listener.Addr().String()
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", wiped)
+	}
+	a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Join: []string{wiped}, Dial: dial})
+	defer a.rpc.Close()
+	a.joining.request = &JoinRequest{Token: 1}
+	a.joining.seeker, a.joining.soughtAt = coordinator.Greeting{Cluster: 7, Addr: wiped}, clock.Now().Add(time.Second-2*remindTime)
+	if _, _, err := a.checkJoinList(t.Context()); err != nil {
+		t.Error(err)
 	}
 }
