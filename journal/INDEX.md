@@ -118,6 +118,7 @@ Written by `go run ./tools/journal`.
 - [An independent check of founding, restores, the Redis port, recovery and upgrades](measurements/independent-check-of-founding-restores-and-upgrades.md)
 - [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
 - [An independent check](measurements/independent-check.md)
+- [The main job on 20 cloud VMs of 4 cores](measurements/quarter.md)
 - [Faults on real machines](measurements/real-machines.md)
 - [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)
 - [`full` at five sixteenths of its size](measurements/rehearsal.md)
