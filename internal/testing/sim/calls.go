@@ -99,8 +99,6 @@ func (call *rangeCall) attempt() {
 		req := req
 		req.Deadline = to.Now().Add(clock.AtLeast(2 * time.Second))
 		to.store.Submit(&req, func(resp wire.Response) {
-			c.inShards.Lock()
-			defer c.inShards.Unlock()
 			to.later(func() { call.answer(to, &req, resp, retryIn) })
 		})
 	})
