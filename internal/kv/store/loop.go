@@ -46,6 +46,15 @@ func (s *Store) NewLoop(i, n int) *Loop {
 	return l
 }
 
+// Backlog returns for how many whole turns work would wait that arrived now. Any goroutine may call it.
+func (s *Store) Backlog() (turns int) {
+	ready, appends := 0, 0
+	for _, sh := range s.shards {
+		ready, appends = ready+int(sh.summary.ready.Load()), appends+int(sh.mailbox.appends.Load())
+	}
+	return max(ready, appends/appendsPerAdvance) / (len(s.shards) * s.advancesPerTurn)
+}
+
 // Turn is Loop.Turn, for a caller that needs only one loop.
 func (s *Store) Turn() clock.Time { return s.soleLoop.Turn() }
 
@@ -110,7 +119,7 @@ func (l *Loop) Step() bool {
 
 func (l *Loop) turnClaimed() {
 	for _, sh := range l.claimed {
-		sh.mailbox.collect(&sh.mail)
+		sh.mailbox.collect(&sh.mail, sh.appendsPerTurn())
 	}
 	l.now = l.store.env.Now() // No request or message that has been collected is newer.
 	l.stepping.Store(int64(l.now))

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -16,8 +14,13 @@ import (
 )
 
 const (
-	defaultShards          = 16 // A few times the most loops, so that each finds one free.
-	defaultAdvancesPerTurn = 24
+	defaultShards = 16 // A few times the most loops, so that each finds one free.
+
+	// A shard's turn has a budget, which counts work and not time, so that a node which is often stopped still gets on.
+	// It takes all answers, and then appendsPerAdvance appends for each replica that it may advance for clients or timers.
+	// That is twice the usual ratio, so a node that is behind serves other leaders before it takes on more of its own.
+	defaultAdvancesPerTurn = 8
+	appendsPerAdvance      = 4
 )
 
 // A shard is the replicas of some ranges. The loop that has claimed it advances them one after another,
@@ -81,6 +84,8 @@ func (sh *shard) release() {
 	}
 }
 
+func (sh *shard) appendsPerTurn() int { return appendsPerAdvance * sh.store.advancesPerTurn }
+
 func (sh *shard) inTurn() bool { return sh.now != 0 }
 
 // summarize brings the summary up to date. A turn does that once, at its end.
@@ -99,7 +104,7 @@ func (sh *shard) summarize() {
 
 // load estimates how many replicas the shard's next turn will visit.
 func (sh *shard) load(now clock.Time, synced raftlog.Position) int {
-	n := sh.mailbox.len() + min(int(sh.summary.ready.Load()), sh.store.advancesPerTurn)
+	n := int(sh.mailbox.others.Load()+sh.mailbox.appends.Load()) + min(int(sh.summary.ready.Load()), sh.store.advancesPerTurn)
 	if sh.summary.awaits.Load() <= uint64(synced) {
 		n += int(sh.summary.waiters.Load()+1) / 2 // Most only send an answer that is ready.
 	}
@@ -124,14 +129,15 @@ func (sh *shard) next(now clock.Time, synced raftlog.Position) clock.Time {
 // appendCold appends the replicas that the next turn will visit, and that may have been idle
 // for long. One that gets an acknowledgement has only just sent an entry.
 func (sh *shard) appendCold(cold []*replica.Replica) []*replica.Replica {
+	cold = append(cold, sh.ready[:min(len(sh.ready), sh.store.advancesPerTurn)]...)
 	for i := range sh.mail.requests {
 		if r := sh.store.replicas[sh.mail.requests[i].req.Range]; r != nil {
 			cold = append(cold, r)
 		}
 	}
-	for i := range sh.mail.messages {
-		m := &sh.mail.messages[i].msg
-		if r := sh.store.replicas[m.Range]; r != nil && m.Raft.GetType() != raftpb.MsgAppResp {
+	appends := sh.mail.nextAppends(sh.appendsPerTurn())
+	for i := range appends {
+		if r := sh.store.replicas[appends[i].msg.Range]; r != nil {
 			cold = append(cold, r)
 		}
 	}
@@ -141,21 +147,31 @@ func (sh *shard) appendCold(cold []*replica.Replica) []*replica.Replica {
 // turn acts on the mail that has been collected, advances the replicas, and hands over their messages.
 func (sh *shard) turn(now clock.Time) {
 	sh.now = now
+	queued := len(sh.ready)
 	for _, f := range sh.mail.calls {
 		f()
 	}
-	for _, q := range sh.mail.requests {
-		sh.submit(q)
-	}
 	sh.releaseSynced()
-	full := len(sh.mail.messages) > 0 && sh.node.Log.Unsynced() > sh.node.Limit(maxUnsyncedBytes)
-	for i := range sh.mail.messages {
-		if e := &sh.mail.messages[i]; !full || e.msg.Kind != wire.KindRaft || len(e.msg.Raft.Entries) == 0 { // The leader will send the others again.
+	for i := range sh.mail.answers {
+		sh.route(&sh.mail.answers[i])
+	}
+	appends := sh.mail.nextAppends(sh.appendsPerTurn())
+	full := len(appends) > 0 && sh.node.Log.Unsynced() > sh.node.Limit(maxUnsyncedBytes)
+	for i := range appends {
+		if e := &appends[i]; !full || e.msg.Kind != wire.KindRaft || len(e.msg.Raft.Entries) == 0 { // The leader will send the others again.
 			sh.route(e)
 		}
 	}
-	sh.mail.empty()
-	for n := 0; n <= sh.store.advancesPerTurn/2 && len(sh.alarms) > 0 && sh.alarms[0].at <= now; n++ {
+	woken := len(sh.ready) // Those that all this has woken pass the queue.
+	for _, q := range sh.mail.requests {
+		sh.submit(q)
+	}
+	sh.mail.finish(sh.appendsPerTurn())
+	for i := queued; i < woken; i++ {
+		sh.ready[i].Advance()
+	}
+	sh.ready = slices.Delete(sh.ready, queued, woken)
+	for n := 0; n < sh.appendsPerTurn() && len(sh.alarms) > 0 && sh.alarms[0].at <= now; n++ {
 		r := sh.alarms[0].replica
 		sh.alarms.pop()
 		r.Ring()

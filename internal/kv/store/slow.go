@@ -86,20 +86,16 @@ type askedProbe struct {
 	turns int // How many more turns it waits.
 }
 
-// receiveProbe has a probe wait for as many turns as a replica would that became ready now.
+// receiveProbe has a probe wait for as many turns as other work would.
 func (s *Store) receiveProbe(from ranges.NodeID, p *wire.Probe) {
 	if p.Answer {
 		now := s.env.Now()
 		s.scheduler.postUnhurried(func() { s.node.Peers.Answered(from, p, now) })
 		return
 	}
-	ready := 0
-	for _, sh := range s.shards {
-		ready += int(sh.summary.ready.Load())
-	}
 	s.probes.mu.Lock()
 	defer s.probes.mu.Unlock()
-	s.probes.asked = append(s.probes.asked, askedProbe{from, p.Sent, ready / (len(s.shards) * s.advancesPerTurn)})
+	s.probes.asked = append(s.probes.asked, askedProbe{from, p.Sent, s.Backlog()})
 }
 
 // answerProbes answers the probes that have waited long enough. Each answer states how long a sync

@@ -12,7 +12,7 @@ import (
 // A sync costs as much CPU as several writes do, and a disk serves few of them at once. So a
 // sync for which many replicas waited is followed by a gap, in which the next batch gathers.
 // The gap is counted from the start of the sync, so a slow disk never has one. It grows with
-// the number of replicas, so a few callers who wait for their answers hardly meet it.
+// the number of replicas, so a few callers who wait for their answers hardly meet it, and a lone one never does.
 // See journal/decisions/group-commit.md.
 const (
 	syncGapPerReplica = 150 * time.Microsecond
@@ -21,7 +21,6 @@ const (
 
 // inFlight is the disk's work that any loop may start: the log's group commit, and reads.
 type inFlight struct {
-	inGap   atomic.Bool  // Replicas wait for the next sync, and it is not due yet.
 	reading atomic.Int32 // Read jobs in flight.
 	readAt  atomic.Int64 // A clock.Time: when no read was in flight, or a read last ended. Zero means just now.
 
@@ -72,10 +71,6 @@ func (d *inFlight) syncTime(now clock.Time) time.Duration {
 	return max(d.lastSync, now.Sub(d.syncingSince))
 }
 
-// InSyncGap reports whether the last turn put off a sync for which replicas wait. That turn's
-// result is then no later than the end of the gap. Any goroutine may call it.
-func (s *Store) InSyncGap() bool { return s.disk.inGap.Load() }
-
 // groupCommit starts a sync if replicas wait for one, or anyway, unless a gap has to pass first.
 // It returns when that ends, if they do. What arrives during one sync, or in the gap after it, shares the next.
 func (s *Store) groupCommit(now clock.Time, anyway bool) clock.Time {
@@ -85,13 +80,11 @@ func (s *Store) groupCommit(now clock.Time, anyway bool) clock.Time {
 	for _, sh := range s.shards {
 		waiters += int(sh.summary.waiters.Load())
 	}
-	inGap := waiters > 0 && now < d.nextSyncAt
-	d.inGap.Store(inGap)
-	if inGap {
+	if waiters > 0 && now < d.nextSyncAt {
 		return d.nextSyncAt
 	}
 	if anyway || waiters > 0 {
-		s.syncLog(now, SyncLog, min(time.Duration(waiters)*syncGapPerReplica, maxSyncGap))
+		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, maxSyncGap))
 	}
 	return clock.Never
 }

@@ -19,7 +19,7 @@ type urgency uint8
 
 const (
 	ordinary     urgency = iota + 1 // It ends only a wait for anything at all.
-	syncFinished                    // It also ends a wait for the disk.
+	syncFinished                    // It also ends the rest after a round.
 )
 
 // An inbox keeps track of the work that other goroutines have left in the store since the last round began.

@@ -30,10 +30,8 @@ func (e env) WriteLog(job store.Job, batch *raftlog.Batch, done func()) {
 			e.meter.sync.record(sinceStart() - began)
 			e.token.Advance(uint64(batch.Through())) // First, since any loop may then send what waited for the sync.
 		}
-		e.loop.syncing.Store(false)
 		done()
 	}
-	e.loop.syncing.Store(true)
 	if e.loop.startSync(batch, ended) {
 		return
 	}

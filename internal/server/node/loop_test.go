@@ -75,12 +75,11 @@ func newTestLoop(t *testing.T, s interface {
 // An idleStore counts its turns, and never asks for another.
 type idleStore struct {
 	turns  int
-	inGap  bool
 	posted atomic.Pointer[func()]
 }
 
 func (*idleStore) Submit(*wire.Request, func(wire.Response)) {}
-func (s *idleStore) InSyncGap() bool                         { return s.inGap }
+func (*idleStore) Backlog() int                              { return 0 }
 func (s *idleStore) Post(f func())                           { s.posted.Store(&f) }
 
 func (s *idleStore) Turn() clock.Time {
@@ -106,25 +105,22 @@ func runLoop(t *testing.T, l *loop) (stop func()) {
 
 // If a wake-up were ever lost, this would hang.
 func TestTheLoopWakesForEachPostAndThenSleeps(t *testing.T) {
-	for _, syncing := range []bool{false, true} { // A sync that never ends must hold up nothing.
-		s := new(idleStore)
-		l := newTestLoop(t, s)
-		l.syncing.Store(syncing)
-		stop := runLoop(t, l)
-		const posts = 200
-		for range posts {
-			ran := make(chan struct{})
-			l.post(func() { close(ran) })
-			<-ran
-		}
-		time.Sleep(20 * time.Millisecond)
-		stop()
-		if s.turns > 3*posts {
-			t.Errorf("%d posts took %d turns", posts, s.turns)
-		}
-		l.post(func() { t.Error("a function ran after the loop had stopped") })
-		s.Turn()
+	s := new(idleStore)
+	l := newTestLoop(t, s)
+	stop := runLoop(t, l)
+	const posts = 200
+	for range posts {
+		ran := make(chan struct{})
+		l.post(func() { close(ran) })
+		<-ran
 	}
+	time.Sleep(20 * time.Millisecond)
+	stop()
+	if s.turns > 3*posts {
+		t.Errorf("%d posts took %d turns", posts, s.turns)
+	}
+	l.post(func() { t.Error("a function ran after the loop had stopped") })
+	s.Turn()
 }
 
 // If no spare took over, this would hang.
@@ -176,28 +172,23 @@ func TestASpareLoopMakesNoRoundWhileTheFirstKeepsUp(t *testing.T) {
 	}
 }
 
-func TestHowLongTheLoopWaitsForTheDiskAlone(t *testing.T) {
-	const busy, soon = maxDiskWait / 5, maxDiskWait / 10
+func TestHowLongTheLoopRests(t *testing.T) {
 	for _, c := range []struct {
-		name           string
-		syncing, inGap bool
-		idle, want     time.Duration
+		name       string
+		took, want time.Duration
 	}{
-		{"nothing waits for the disk", false, false, time.Second, 0},
-		{"a sync is under way", true, false, time.Second, maxDiskWait - busy},
-		{"the store has more work", true, true, 0, 0},
-		{"a long gap", false, true, time.Second, maxDiskWait - busy},
-		{"the gap ends soon", false, true, soon, soon},
+		{"a lone caller's round", roundCost, 0},
+		{"a little more work", roundCost + time.Microsecond, restFactor * time.Microsecond},
+		{"a busy round", maxRest / 2, maxRest / 2},
+		{"a long round", 2 * maxRest, 0},
 	} {
-		l := newTestLoop(t, &idleStore{inGap: c.inGap})
-		l.syncing.Store(c.syncing)
-		if got := l.diskWait(busy, c.idle); got != c.want {
-			t.Errorf("%s: the loop waits for %v, want %v", c.name, got, c.want)
+		if got := restAfter(c.took); got != c.want {
+			t.Errorf("after %s the loop rests for %v, want %v", c.name, got, c.want)
 		}
 	}
 }
 
-func TestOnlyTheSyncEndsAWaitForTheDisk(t *testing.T) {
+func TestOnlyTheSyncEndsARest(t *testing.T) {
 	l := newTestLoop(t, new(idleStore))
 	raised := func() bool { return len(l.poller.Wait(0)) > 0 }
 	if !l.inbox.mayWait(syncFinished) {
@@ -205,7 +196,7 @@ func TestOnlyTheSyncEndsAWaitForTheDisk(t *testing.T) {
 	}
 	l.post(func() {})
 	if raised() || !l.inbox.mayWait(syncFinished) || l.inbox.mayWait(ordinary) {
-		t.Fatal("ordinary work should wait for the disk, and for nothing else")
+		t.Fatal("ordinary work should wait for the rest, and for nothing else")
 	}
 	l.inbox.note(syncFinished)
 	if !raised() {

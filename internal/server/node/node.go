@@ -1,8 +1,8 @@
 // Package node wires one node together. It is the only place where the real
 // clock, disk and network meet the logic.
 //
-// One goroutine, the event loop (loop.go), owns the store. Other goroutines must not call the
-// store, except for reads under a lease (frontend.go): they leave work in the loop's inbox.
+// The event loop (loop.go) runs the store, on several goroutines when one is too few (spare.go). Other goroutines
+// only read under a lease (frontend.go), submit requests and post work.
 // Whatever waits for the disk runs in worker pools, so that the loop does not.
 //
 // An incarnation (incarnation.go) is one run of the node, from opening its ports to closing them.
@@ -46,7 +46,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Platform.Clock != nil {
 		clock.Use(cfg.Platform.Clock)
 	}
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // The loop keeps its processor while it waits for the disk.
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // The loop keeps its processor while it rests.
 	dir, err := identity.Open(cfg.Dir)
 	if err != nil {
 		return outlastShortage(ctx, cfg, err, false) // A full disk must not hide that another node has the directory.
