@@ -81,6 +81,8 @@ Written by `go run ./tools/journal`.
 - [Sending: at once, or spaced by the round trip](decisions/sending.md)
 - [A cluster serves only when it is whole](decisions/serving-only-when-whole.md)
 - [A split copies no sessions](decisions/sessions-and-splits.md)
+- [Several whole loops](decisions/several-loops.md)
+- [Short rounds, with a budget](decisions/short-rounds.md)
 - [Shunning on suspicion](decisions/shunning-on-suspicion.md)
 - [Simulating the control plane, and a script for every kept bug](decisions/simulating-the-control-plane.md)
 - [The simulator](decisions/simulator.md)
