@@ -101,6 +101,9 @@ func printStatus(w io.Writer, s api.Status) {
 	for _, excuse := range s.Excused {
 		fmt.Fprintf(w, "         apart from the nodes that are %s\n", excuse)
 	}
+	if s.Overloaded {
+		fmt.Fprintln(w, "         The cluster is overloaded: most nodes have no CPU to spare, so none is relieved. Add nodes, or send less")
+	}
 	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves, s.Planner != 0))
 	printDamage(w, s, time.Time{})
 	for _, n := range s.Nodes {
@@ -126,7 +129,7 @@ func printStatus(w io.Writer, s api.Status) {
 			state += ", abstains from leading"
 		}
 		if n.Slow {
-			state += ", slow"
+			state += fmt.Sprintf(", slow (weight %.2f)", n.Weight)
 		}
 		if n.Full {
 			state += ", nearly full"

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A fakePeer answers every probe alike.
@@ -20,21 +19,11 @@ type fakePeer struct {
 func observe(peers ...fakePeer) []Speed { return observeCommitting(0, peers...) }
 
 // observeCommitting is observe for an observer whose own entries take so long to commit.
-func observeCommitting(took time.Duration, peers ...fakePeer) []Speed {
-	return observeBusy(0, took, peers...)
-}
-
-// observeBusy is observeCommitting for an observer that uses a share of its cores.
-func observeBusy(cpu float64, took time.Duration, peers ...fakePeer) []Speed {
-	return observeFor(20, cpu, took, peers...)
-}
-
-// observeFor is observeBusy for so many windows.
-func observeFor(windows int, cpu float64, took time.Duration, peers ...fakePeer) (speeds []Speed) {
-	own := Commits{CPU: cpu}
+func observeCommitting(took time.Duration, peers ...fakePeer) (speeds []Speed) {
+	var own Commits
 	const window = 200 * time.Millisecond
 	delays, now := make([]Delays, len(peers)), clock.Time(time.Hour)
-	for n := range windows {
+	for n := range 20 {
 		var subjects []Subject
 		for i, p := range peers {
 			trip := p.distance + time.Duration(min(n, 1))*p.queue // It is idle at first.
@@ -52,60 +41,6 @@ func observeFor(windows int, cpu float64, took time.Duration, peers ...fakePeer)
 	return speeds
 }
 
-func TestRelievingASlowPeerIsNoReasonToBeSlow(t *testing.T) {
-	const ms = time.Millisecond
-	well, busier := fakePeer{ms, 4 * ms, ms, 100}, fakePeer{ms, 12 * ms, ms, 100}
-	if got := observe(well, well, well, busier); got[3] != Slow {
-		t.Errorf("alone, it is %v", got[3])
-	}
-	// The last peer's long queue is noticed first.
-	if got := observe(well, well, well, busier, fakePeer{ms, 150 * ms, ms, 100}); got[3] != Prompt || got[4] != Slow {
-		t.Errorf("beside a slower one, the verdicts are %v", got)
-	}
-}
-
-func TestOneSlowPeerDoesNotHideAnotherForLong(t *testing.T) {
-	const ms, windowsIn8s = time.Millisecond, 40
-	well, weak, starved := fakePeer{ms, 4 * ms, ms, 100}, fakePeer{ms, 12 * ms, ms, 100}, fakePeer{ms, 150 * ms, ms, 100}
-	if got := observeFor(windowsIn8s, 0, 0, well, well, well, weak, starved); got[3] != Slow || got[4] != Slow {
-		t.Errorf("the verdicts are %v", got)
-	}
-}
-
-func TestUrgencyRisesWithTheObserversOwnQueue(t *testing.T) {
-	urgency := func(queuesMs ...time.Duration) float64 {
-		var peers []Subject
-		for _, queue := range queuesMs {
-			peers = append(peers, Subject{queue: queue * time.Millisecond})
-		}
-		return Urgency(peers)
-	}
-	got := []float64{urgency(), urgency(8, 10, 12), urgency(1, 300, 1), urgency(300, 1), urgency(90, 110, 100)}
-	if want := []float64{1, 1, 1, 1, 8}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
-func TestABusyObserverMindsOnlyLongQueues(t *testing.T) {
-	const ms = time.Millisecond
-	well, weak, starved := fakePeer{ms, 2 * ms, ms, 100}, fakePeer{ms, 15 * ms, ms, 100}, fakePeer{ms, 150 * ms, ms, 100}
-	got := []Speed{observeBusy(0.4, 0, well, weak)[1], observeBusy(0.6, 0, well, weak)[1], observeBusy(0.6, 0, well, starved)[1]}
-	if want := []Speed{Slow, Prompt, Slow}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
-func TestAnOverloadedObserverStillFindsAPeerSlow(t *testing.T) {
-	if knownbug.Expect(t, "slow-node-among-busy-ones", "it keeps its leaders") {
-		return
-	}
-	const ms = time.Millisecond
-	well, starved := fakePeer{ms, 2 * ms, ms, 100}, fakePeer{ms, 150 * ms, ms, 100}
-	if got := observeBusy(0.9, 40*ms, well, well, starved)[2]; got != Slow {
-		t.Errorf("its queue is 75 times the others', and it keeps its leaders: %v", got)
-	}
-}
-
 func TestAPeerIsSlowOnlyBesideTheOthers(t *testing.T) {
 	const ms = time.Millisecond
 	queues := func(queue time.Duration) fakePeer { return fakePeer{ms, queue, ms, 100} }
@@ -115,11 +50,11 @@ func TestAPeerIsSlowOnlyBesideTheOthers(t *testing.T) {
 		peers []fakePeer
 		want  Speed // Of the last.
 	}{
-		"mildly slow":               {[]fakePeer{queues(2 * ms), queues(6 * ms)}, Slow},
+		"mildly slow":               {[]fakePeer{queues(2 * ms), queues(6 * ms)}, Prompt},
 		"backlogged":                {[]fakePeer{queues(2 * ms), queues(450 * ms)}, Backlogged},
-		"one of two slow ones":      {[]fakePeer{queues(ms), queues(ms), queues(9 * ms), queues(9 * ms)}, Slow},
+		"one of two slow ones":      {[]fakePeer{queues(ms), queues(ms), queues(150 * ms), queues(150 * ms)}, Slow},
 		"the main partner":          {[]fakePeer{joiner, queues(150 * ms)}, Slow},
-		"a slow disk":               {[]fakePeer{syncs(ms), syncs(100 * ms)}, Slow},
+		"a slow disk":               {[]fakePeer{syncs(ms), syncs(100 * ms)}, Prompt},
 		"a disk busy with a move":   {[]fakePeer{syncs(ms), syncs(15 * ms)}, Prompt},
 		"all disks stalled":         {[]fakePeer{syncs(time.Second), syncs(2 * time.Second)}, Prompt},
 		"the longest in overload":   {[]fakePeer{queues(60 * ms), queues(190 * ms)}, Prompt},
@@ -142,7 +77,7 @@ func TestAnOverloadedObserverAccusesNobody(t *testing.T) {
 			t.Errorf("with a queue of %v the verdicts are %v", queue, got)
 		}
 	}
-	if got := observeCommitting(85*ms, fakePeer{80 * ms, ms, ms, 100}, fakePeer{80 * ms, 30 * ms, ms, 100}); got[1] != Slow {
+	if got := observeCommitting(85*ms, fakePeer{80 * ms, ms, ms, 100}, fakePeer{80 * ms, 110 * ms, ms, 100}); got[1] != Slow {
 		t.Errorf("commits that are only far away count as overload: %v", got)
 	}
 }
@@ -175,7 +110,7 @@ func TestAQuietObserverProbesOftenOnlyThePeersThatHaveBeenLate(t *testing.T) {
 		}
 		return counts, delays[2].Speed()
 	}
-	if got, speed := probes(20, 5*time.Millisecond); got != [3]int{40, 40, 280} || speed != Slow {
+	if got, speed := probes(20, 5*time.Millisecond); got != [3]int{40, 40, 280} || speed != Prompt {
 		t.Errorf("a quiet observer sent %v probes, and finds the late peer %v", got, speed)
 	}
 	if got, _ := probes(200, 0); got != [3]int{280, 280, 280} {
@@ -219,9 +154,9 @@ func TestAQueueThatIsFarTooLongIsNoticedSooner(t *testing.T) {
 		queuesMs []int
 		want     Speed
 	}{
-		{[]int{30, 45, 60}, Slow},
+		{[]int{110, 150, 190}, Slow},
 		{[]int{4, 5, 6}, Prompt},
-		{[]int{60, 90, 30, 1}, Prompt}, // One pause, and what it leaves behind.
+		{[]int{160, 190, 130, 1}, Prompt}, // One pause, and what it leaves behind.
 	} {
 		var b bystander
 		worst := Prompt
@@ -231,21 +166,6 @@ func TestAQueueThatIsFarTooLongIsNoticedSooner(t *testing.T) {
 		if worst != tc.want {
 			t.Errorf("queues of %d ms make it %v, want %v", tc.queuesMs, worst, tc.want)
 		}
-	}
-}
-
-func TestTheLoadThatASlowPeerShedsDoesNotMakeItSeemCured(t *testing.T) {
-	var b bystander
-	after := func(queueMillis, usualMillis int) (speed Speed) {
-		for range 10 {
-			speed = b.window(queueMillis, usualMillis, 1)
-		}
-		return speed
-	}
-	// Each step takes 2 s. Once reliefTime is over, the usual measure holds again.
-	got := []Speed{after(11, 6), after(6, 1), after(11, 6), after(11, 6), after(11, 6)}
-	if want := []Speed{Prompt, Slow, Slow, Slow, Prompt}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

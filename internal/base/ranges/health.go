@@ -1,6 +1,10 @@
 package ranges
 
-import "github.com/drover-kv/drover/internal/base/health"
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/health"
+)
 
 // A NodeVerdict is one node's verdict on another, or a leader's on the voter there.
 type NodeVerdict struct {
@@ -27,6 +31,16 @@ type PeerView struct {
 	Peers, Live int // How many there are, and how many its heartbeats reach and return from.
 	// Verdicts lists the observer itself too, if its own disk has stalled.
 	Verdicts NodeVerdicts
-	Slow     []NodeID // Those that answer much later than the rest. See health.Speed.
+	Slow     []NodeID // Those that have a backlog, or nearly.
 	Abstains bool     // The observer does, from leading, because its followers ignored it.
+
+	// These are for the nodes' weights, and are empty before the gate version.Weights.
+	Delays []NodeDelay // Of the peers that it has lately timed.
+	Busy   float64     // The share of their time that the observer's loops work.
+}
+
+// A NodeDelay is a node's health.Lateness.
+type NodeDelay struct {
+	Node  NodeID
+	Delay time.Duration
 }

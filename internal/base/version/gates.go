@@ -15,6 +15,9 @@ const (
 	// A client's frames carry its clock to any node whose program is of this version.
 	VouchedReads = V0_3
 
+	// Weights has reports say how late the peers answer, and how busy the sender is.
+	Weights = V0_3
+
 	// ClosedRanges is wire.SetGate, wire.ForRestore, and the record of a statemachine.Access.
 	ClosedRanges = V0_3
 

@@ -24,6 +24,8 @@ type Status struct {
 	Uneven string `json:"uneven,omitempty"`
 	// Excused names the live nodes that Even does not hold to their shares, by reason, as in "slow: n3, n7".
 	Excused []string `json:"excused,omitempty"`
+	// Overloaded says that most nodes have no CPU to spare. No weight is then lowered, and no load is swapped.
+	Overloaded bool `json:"overloaded"`
 	// Stale says why the figures may be old or partial; empty when they are not.
 	Stale string `json:"stale,omitempty"`
 
@@ -148,8 +150,15 @@ type Node struct {
 	// Abstains says that it leaves leading to others, because its followers lately did not acknowledge its entries.
 	Abstains bool `json:"abstains"`
 
+	// Weight is the part of a full share of leaders that it should have. It is below 1 while the node is slow.
+	Weight float64 `json:"weight"`
+	// DelayMs is how long its answers to its peers wait at worst, and Busy is the share of their time that its loops work.
+	// Both are zero while it takes no writes.
+	DelayMs float64 `json:"delay_ms"`
+	Busy    float64 `json:"busy"`
+
 	Garbage    int     `json:"garbage"` // Replicas that were removed, or set aside by a recovery, and whose data is not yet deleted.
-	Slow       bool    `json:"slow"`    // Most of its peers find it much later than others, or did and its leaders are not back yet.
+	Slow       bool    `json:"slow"`    // Its Weight is below 1, or was and its leaders are not back yet.
 	Full       bool    `json:"full"`    // Its disk is nearly full, so it takes no more replicas.
 	DiskFree   int64   `json:"disk_free"`
 	DiskTotal  int64   `json:"disk_total"`

@@ -106,6 +106,8 @@ func TestANodeIsSlowWhenMostOfItsPeersSaySo(t *testing.T) {
 	r.reports[2].Peers.Slow = []ranges.NodeID{3}
 	want(true, "both peers accuse it")
 	r.reports[1].Peers.Slow, r.reports[2].Peers.Slow = nil, nil
+	want(true, "its weight is not back yet")
+	r.pass(20 * time.Second)
 	want(false, "nobody accuses it any more")
 }
 

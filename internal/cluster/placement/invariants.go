@@ -157,7 +157,7 @@ func checkTotals(p *Planner) error {
 		return errors.New("the planner's totals are not the sum of its ranges")
 	}
 	for _, n := range p.nodes {
-		if n.held != (weight{}) || n.arriving != (weight{}) || n.planned != (weight{}) || !n.busiest[requests].empty() || !n.busiest[writes].empty() ||
+		if n.held != (holding{}) || n.arriving != (holding{}) || n.planned != (holding{}) || !n.busiest[requests].empty() || !n.busiest[writes].empty() ||
 			n.receiving|n.sending|n.reserved != 0 || n.incoming|n.outgoing|n.transfers != 0 {
 			return fmt.Errorf("the totals of %v are not the sum of its ranges", n.ID)
 		}

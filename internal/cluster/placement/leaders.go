@@ -20,6 +20,11 @@ const (
 
 // balanceLeaders hands leaderships from nodes above their shares to nodes below.
 func (p *Planner) balanceLeaders() {
+	for _, n := range p.nodes {
+		if n.reviewBurden(p.now, &p.fair[requests], p.overloaded) {
+			p.burdensShiftUntil = p.now.Add(balancingIdleTimeout)
+		}
+	}
 	p.divideLeaders() // The moves just scheduled have changed the shares.
 	nodes := p.where((*node).leads)
 	surplus := func(n *node) (float64, float64) { return n.leaderSurplus(), n.leaderShare }
@@ -87,14 +92,14 @@ func (p *Planner) transferDirectly(from *node) bool {
 	var bestGain float64
 	seen := 0
 	p.sample(from, maxSample, func(ri *rangeInfo) bool {
-		if ri.leader != from || !p.idle(ri) {
+		if ri.leader != from || !p.idle(ri) || ri.burdens() {
 			return true
 		}
 		for _, to := range ri.nodes.all() {
 			if !p.transferHelps(from, to) || to.transfers >= transferDocket || ri.cutOff(to, nil) {
 				continue
 			}
-			gain := p.fair[requests].closer(ri, hop{from, to}, float64(from.planned.leaders-to.planned.leaders), 0)
+			gain := p.fair[requests].closer(ri, hop{from, to}, from.leaderSurplus()-to.leaderSurplus(), 0)
 			if best == nil || gain > bestGain || gain == bestGain && to.leaderSurplus() < successor.leaderSurplus() {
 				best, successor, bestGain = ri, to, gain
 			}
@@ -120,7 +125,7 @@ func (p *Planner) transferByChain(from *node, deadEnds map[*node]bool) bool {
 	var end *node
 	for reached := []*node{from}; len(reached) > 0 && end == nil && !p.outOfBudget(); reached = reached[1:] {
 		p.sample(reached[0], maxSample/4, func(ri *rangeInfo) bool {
-			if ri.leader != reached[0] || !p.idle(ri) {
+			if ri.leader != reached[0] || !p.idle(ri) || ri.burdens() {
 				return true
 			}
 			for _, n := range ri.nodes.all() {

@@ -21,24 +21,20 @@ const (
 	transferDocket = 16
 	evictionDocket = 512
 
-	// A node gets no leaders until it has had time to catch up. One that was
-	// slow waits longer, since it may only look well because it leads nothing.
-	// Each relapse doubles the wait. See node.recovered.
+	// A node gets no leaders until it has had time to catch up. Each relapse doubles the wait. See node.recovered.
 	afterSuspect = 2 * time.Second
-	afterSlow    = 8 * time.Second
 	longestWait  = 32 * time.Second
 
 	// A node that is slow for less than this keeps its share of replicas.
 	// Otherwise others would take that share, only to hand it back.
 	slowGrace = 30 * time.Second
 
-	// A slow node sheds leaders by itself until it keeps up. If it is still slow after this
-	// long, it loses the rest, and a small range with two such nodes moves one replica.
+	// A small range with two nodes that have been slow for this long moves one replica.
 	longSlowAfter = 6 * time.Second
 )
 
-// A weight is an amount of each thing that is evened out.
-type weight struct {
+// A holding is an amount of each thing that is evened out.
+type holding struct {
 	replicas, leaders, bytes int64
 	traffic                  [kinds]rate
 }
@@ -51,7 +47,7 @@ type node struct {
 	slowSince  clock.Time    // Meaningful while Slow.
 	longSlow   bool          // It has been slow for longSlowAfter.
 	stillSlow  bool          // It has been slow for slowGrace.
-	spared     bool          // It is or was slow, and has not yet got its leaders back. It has no share of requests.
+	spared     bool          // Its weight is below 1, or was and it has not yet got its leaders back. It has no share of requests.
 	leadsFrom  clock.Time    // It gets no leaders before this.
 	wait       time.Duration // The delay from which leadsFrom was last set.
 	troubledAt clock.Time    // When it last stopped being fit to lead.
@@ -66,9 +62,9 @@ type node struct {
 	inherited clock.Time    // Since when an earlier planner found voters missing here, or zero.
 	unproven  unprovenVoter // See longestUnproven.
 
-	held     weight           // What it has now, as reported.
-	arriving weight           // The part of held that is still being copied to it.
-	planned  weight           // What it will have once all pending and follow-up operations are done.
+	held     holding          // What it has now, as reported.
+	arriving holding          // The part of held that is still being copied to it.
+	planned  holding          // What it will have once all pending and follow-up operations are done.
 	peers    peerList         // Its peers once those are done.
 	busiest  [kinds]histogram // Of its planned ranges, by their traffic.
 
@@ -77,6 +73,8 @@ type node struct {
 
 	share       float64 // How many replicas it should have.
 	leaderShare float64
+	plainShare  float64 // Of leaders, if all weights were whole and no node had a burden.
+	burden      burden
 	capped      bool // Its share is what it has, because it can take no more.
 
 	receiving, sending, reserved int64 // Bytes of its dockets that pending moves take up, and of follow-up moves to it.
@@ -106,26 +104,34 @@ func (n *node) hasRoom(ri *rangeInfo, priority ranges.Priority) bool {
 func (n *node) takesForBalance() bool { return n.accepts() && !n.Slow && !n.Provisional }
 
 // leads reports whether n is meant to hold leaders.
-func (n *node) leads() bool { return n.member() && n.Health == Live && !n.Slow }
+func (n *node) leads() bool { return n.member() && n.Health == Live && n.weight() > 0 }
+
+// weight returns the part of its share of leaders that n should have.
+func (n *node) weight() float64 {
+	if n.Slow {
+		return 0
+	}
+	return 1 - n.Handicap
+}
 
 // mustShed reports whether a leadership should be taken from n. A slow node keeps that of the system
 // range, because being the planner may be what makes it slow.
 func (n *node) mustShed(system bool) bool {
-	return !n.member() || n.Health != Live || (n.longSlow && !system)
+	return !n.member() || n.Health != Live || (n.weight() == 0 && !system)
 }
 
 func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && now >= n.leadsFrom }
 
-// recovered notes that n's trouble has ended, and keeps leaders from it for at least so long.
+// recovered notes that n's trouble has ended, and keeps leaders from it for a while.
 // If it had been given leaders again since its last trouble, and that was lately, it waits
 // twice as long as it did then.
-func (n *node) recovered(now clock.Time, least time.Duration) {
+func (n *node) recovered(now clock.Time) {
 	if well := n.troubledAt.Sub(n.leadsFrom); well > 2*longestWait {
 		n.wait = 0
 	} else if well >= 0 {
 		n.wait *= 2
 	}
-	n.wait = min(max(n.wait, least), longestWait)
+	n.wait = min(max(n.wait, afterSuspect), longestWait)
 	n.leadsFrom = now.Add(n.wait)
 }
 

@@ -70,6 +70,7 @@ type Planner struct {
 	leadersStuck                      bool    // No node above its share of leaders can reach one below.
 	swappingBytes                     bool    // Swaps for bytes are under way.
 	lastJoin, lastSilent              clock.Time
+	burdensShiftUntil                 clock.Time // Leaders get this long to follow a change of burdens.
 	nextLoadSwap                      clock.Time
 	replicaBalancing, leaderBalancing balancingRun // Whether each count is being evened out.
 
@@ -125,13 +126,10 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 	}
 	n.Node, n.known = to, true
 	if was.known && was.Health != Live && n.Health == Live {
-		n.recovered(now, afterSuspect)
+		n.recovered(now)
 	}
 	if was.Health == Live && n.Health != Live {
 		p.lastSilent = now
-	}
-	if was.Slow && !n.Slow {
-		n.recovered(now, afterSlow)
 	}
 	if was.leads() && !n.leads() {
 		n.troubledAt = now
@@ -174,7 +172,7 @@ func (p *Planner) SetRoute(now clock.Time, r ranges.Route) {
 func (p *Planner) rangeInfo(id ranges.RangeID) *rangeInfo {
 	ri := p.ranges[id]
 	if ri == nil {
-		ri = &rangeInfo{judged: p.wasComplete} // A later one is a part of a split.
+		ri = &rangeInfo{born: p.now, judged: p.wasComplete} // A later one is a part of a split.
 		p.ranges[id] = ri
 		if id == ranges.SystemRange {
 			p.system = ri

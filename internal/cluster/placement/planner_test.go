@@ -162,11 +162,7 @@ func TestCanDrainSaysWhyNot(t *testing.T) {
 func TestLeadersLeaveASlowNodeAndReplicasStay(t *testing.T) {
 	m := even(t, 6, 8750, 1<<20)
 	m.set(3, func(n *Node) { n.Slow = true })
-	m.run(longSlowAfter - time.Second)
-	if m.Totals(3).Leaders < 1400 {
-		t.Errorf("it leads only %d ranges, though it may just have had too many", m.Totals(3).Leaders)
-	}
-	m.run(2 * time.Second)
+	m.run(time.Second)
 	if m.Totals(3).Leaders > 0 {
 		t.Errorf("it still leads %d ranges", m.Totals(3).Leaders)
 	}

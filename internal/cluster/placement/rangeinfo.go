@@ -31,6 +31,7 @@ type rangeInfo struct {
 	unproven         map[ranges.NodeID]clock.Time // Since when each report has had the voter there as other than OK.
 	judged, unjudged bool                         // See countUnjudged. Neither holds before the first report.
 
+	born clock.Time // When this planner first heard of it.
 	demand
 
 	pending    *pendingOp // Nil unless an operation is under way.
@@ -141,9 +142,9 @@ func (p *Planner) account(ri *rangeInfo, sign int64) nodeSet {
 	}
 	goal, leader := ri.goal()
 	if ri != p.system {
-		ri.addTo(ri.nodes, ri.leader, sign, func(n *node) *weight { return &n.held })
-		ri.addTo(goal, leader, sign, func(n *node) *weight { return &n.planned })
-		ri.addTo(nodeSet{ri.receiver()}, nil, sign, func(n *node) *weight { return &n.arriving })
+		ri.addTo(ri.nodes, ri.leader, sign, func(n *node) *holding { return &n.held })
+		ri.addTo(goal, leader, sign, func(n *node) *holding { return &n.planned })
+		ri.addTo(nodeSet{ri.receiver()}, nil, sign, func(n *node) *holding { return &n.arriving })
 		p.sizes.add(bucketOf(ri.Bytes), sign)
 		for k := range kinds {
 			p.byTraffic[k].add(ri.buckets[k], sign)
@@ -167,7 +168,7 @@ func (p *Planner) account(ri *rangeInfo, sign int64) nodeSet {
 	return goal
 }
 
-func (ri *rangeInfo) addTo(nodes nodeSet, leader *node, sign int64, of func(*node) *weight) {
+func (ri *rangeInfo) addTo(nodes nodeSet, leader *node, sign int64, of func(*node) *holding) {
 	for _, n := range nodes.all() {
 		w := of(n)
 		w.replicas += sign

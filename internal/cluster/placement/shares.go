@@ -42,7 +42,7 @@ func (p *Planner) divideShares() {
 			}
 		}
 	}
-	var sum weight
+	var sum holding
 	for _, n := range p.nodes {
 		if !n.capped {
 			sum.replicas += n.planned.replicas
@@ -102,7 +102,7 @@ func (z *zone) fill(level, room float64) {
 	}
 }
 
-// divideLeaders shares out the leaders equally. While a node is far from its
+// divideLeaders shares out the leaders by weight, less each node's burden. While a node is far from its
 // share of replicas, its leaders need only keep in proportion to them: most arrive with
 // their replicas, and to hand them over sooner would be to do it twice. They may also run
 // ahead of its replicas, since that brings relief early.
@@ -110,7 +110,7 @@ func (p *Planner) divideLeaders() {
 	var leaders, parts float64
 	for _, n := range p.nodes {
 		n.leaderShare = 0
-		if !n.leads() || p.awaitsLeaders(n) {
+		if !n.member() || n.Health != Live {
 			continue
 		}
 		replicas := float64(n.planned.replicas)
@@ -128,27 +128,15 @@ func (p *Planner) divideLeaders() {
 		parts += n.leaderShare
 	}
 	for _, n := range p.nodes {
-		if p.awaitsLeaders(n) {
-			n.leaderShare = float64(n.planned.leaders)
-			continue
-		}
 		if parts > 0 {
 			n.leaderShare *= leaders / parts
 		}
-		n.spared = n.Slow || (n.spared && n.leaderSurplus() < 0 && beyond(n.leaderSurplus(), n.leaderShare, trigger))
+		n.plainShare = n.leaderShare
 	}
-}
-
-// awaitsLeaders reports whether n was slow, lacks leaders, and may not be given any yet. Its share is then what it
-// has. With a full share it would be the only node below its share, so the others would stay as uneven
-// among themselves as its shedding left them.
-func (p *Planner) awaitsLeaders(n *node) bool {
-	if !n.spared || !n.leads() || n.takesLeaders(p.now) {
-		return false
+	relieve(p.nodes)
+	for _, n := range p.nodes {
+		n.spared = n.weight() < 1 || (n.spared && n.leaderSurplus() < 0 && beyond(n.leaderSurplus(), n.leaderShare, trigger))
 	}
-	mean := p.userRanges() / float64(p.members)
-	surplus := float64(n.planned.leaders) - mean
-	return surplus < 0 && beyond(surplus, mean, trigger)
 }
 
 // slack absorbs rounding, so that "exactly one range" falls on the same side always.

@@ -48,7 +48,7 @@ func TestALargeRangeOutwaitsAShortSpellOfTwoSlowNodes(t *testing.T) {
 	}
 }
 
-// A node sheds its leaders by itself, and may be well again before the planner has spread them.
+// A backlogged node loses its leaders by elections, and may be well again before the planner has spread them.
 func TestTheOthersGetEvenWhileANodeWaitsForItsLeaders(t *testing.T) {
 	m := even(t, 10, 900, 1<<20)
 	m.set(10, func(n *Node) { n.Slow = true })
@@ -59,14 +59,20 @@ func TestTheOthersGetEvenWhileANodeWaitsForItsLeaders(t *testing.T) {
 			m.report(r)
 		}
 	}
-	m.set(10, func(n *Node) { n.Slow = false })
-	m.run(afterSlow / 2)
-	if _, _, off, _ := m.spread(1, 2, 3, 4, 5, 6, 7, 8, 9); off > trigger || m.Totals(10).Leaders > 0 {
+	m.set(10, func(n *Node) { n.Slow, n.Handicap = false, 1 })
+	m.run(4 * time.Second)
+	if _, _, off, _ := m.spread(1, 2, 3, 4, 5, 6, 7, 8, 9); off > trigger+slack || m.Totals(10).Leaders > 0 {
 		t.Errorf("the others' leaders are off by %.0f%%, and the node that was slow has %d", 100*off, m.Totals(10).Leaders)
 	}
-	if m.Even() || !m.Spared(10) {
+	if !m.Even() || !m.Spared(10) {
 		t.Errorf("while it waits, even is %v and spared is %v", m.Even(), m.Spared(10))
 	}
+	m.set(10, func(n *Node) { n.Handicap = 0.5 })
+	m.run(4 * time.Second)
+	if leaders := m.Totals(10).Leaders; leaders < 46 || leaders > 48 || !m.Spared(10) {
+		t.Errorf("with half a weight it has %d leaders, and spared is %v", leaders, m.Spared(10))
+	}
+	m.set(10, func(n *Node) { n.Handicap = 0 })
 	// The others also stay even while its leaders return.
 	for began := m.now; m.Spared(10) && m.now.Sub(began) < time.Minute; m.step() {
 		if _, _, off, _ := m.spread(1, 2, 3, 4, 5, 6, 7, 8, 9); off > tolerance {

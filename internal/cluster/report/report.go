@@ -126,7 +126,7 @@ func (r *Report) Append(b []byte) []byte {
 	}
 	b = appendVerdicts(codec.AppendInt(codec.AppendInt(b, r.Peers.Peers), r.Peers.Live), r.Peers.Verdicts)
 	b = appendList(b, r.Peers.Slow, func(id ranges.NodeID, b []byte) []byte { return codec.AppendUint(b, id) })
-	b = codec.AppendBool(b, r.Peers.Abstains)
+	b = appendDelays(b, &r.Peers)
 	b = codec.AppendBool(b, r.Vitals != nil)
 	if r.Vitals != nil {
 		b = r.Vitals.append(b)
@@ -145,7 +145,8 @@ func (r *Report) Read(in *codec.Reader) {
 		Counts: Counts{Replicas: int(in.Int()), Garbage: int(in.Int()), Waiting: int(in.Int()), Moves: Tally{int(in.Int()), int(in.Int())}},
 	}
 	r.Peers = ranges.PeerView{Peers: int(in.Int()), Live: int(in.Int()), Verdicts: readVerdicts(in)}
-	r.Peers.Slow, r.Peers.Abstains = readList(in, codec.Uint[ranges.NodeID]), in.Bool()
+	r.Peers.Slow = readList(in, codec.Uint[ranges.NodeID])
+	readDelays(in, &r.Peers)
 	if in.Bool() {
 		r.Vitals = readVitals(in)
 	}
@@ -161,6 +162,41 @@ func (r *Reply) Append(b []byte) []byte {
 // Read reads r from in, which it aliases.
 func (r *Reply) Read(in *codec.Reader) {
 	*r = Reply{Tenure: codec.Uint[Tenure](in), Survey: in.Bool(), MemberList: in.Bytes(), RangeMap: rangemap.ReadDelta(in)}
+}
+
+// These flags take the place of a boolean of version 0.2.0, which refuses the second.
+const (
+	abstains = 1 << iota
+	delaysFollow
+)
+
+func appendDelays(b []byte, v *ranges.PeerView) []byte {
+	var flags uint8
+	if v.Abstains {
+		flags = abstains
+	}
+	if len(v.Delays) == 0 {
+		return codec.AppendUint(b, flags)
+	}
+	b = appendRate(codec.AppendUint(b, flags|delaysFollow), v.Busy)
+	return appendList(b, v.Delays, func(d ranges.NodeDelay, b []byte) []byte {
+		return codec.AppendInt(codec.AppendUint(b, d.Node), d.Delay)
+	})
+}
+
+func readDelays(in *codec.Reader, v *ranges.PeerView) {
+	flags := codec.Uint[uint8](in)
+	v.Abstains = flags&abstains != 0
+	if flags&delaysFollow == 0 {
+		return
+	}
+	busy := readRate(in)
+	v.Delays = readList(in, func(in *codec.Reader) ranges.NodeDelay {
+		return ranges.NodeDelay{Node: codec.Uint[ranges.NodeID](in), Delay: time.Duration(in.Int())}
+	})
+	if len(v.Delays) > 0 {
+		v.Busy = busy
+	}
 }
 
 func (l Load) append(b []byte) []byte {

@@ -21,6 +21,8 @@ func (rp *Reporter) Execute(ctx context.Context, ops []placement.Operation) ([]s
 		switch o := ops[i]; {
 		case o.Kind == placement.Move && o.Priority <= ranges.Repair:
 			err = s.Move(o.Range, o.Generation, o.From, o.To, o.Priority, o.Leader)
+		case o.Kind == placement.TransferLeader && o.Priority == ranges.Repair:
+			err = s.EvictLeader(o.Range, o.To)
 		case o.Kind == placement.TransferLeader:
 			err = s.TransferLeader(o.Range, o.To)
 		case o.Kind == placement.Cancel:

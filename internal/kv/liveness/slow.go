@@ -10,8 +10,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// A node that finds a peer slow accuses it in its heartbeats, and the peer transfers its leaderships.
-// If the peer is too far behind for that, the node also shuns it: the peer's heartbeats then renew
+// A node that finds a long queue at a peer accuses it in its heartbeats.
+// If the peer is too far behind to transfer its leaderships, the node also shuns it: the peer's heartbeats then renew
 // no support, though they still confirm reads while it lasts. The support runs out just as if they were lost, so shunning
 // cannot make a lease unsafe. A replica that finds no leader has the shunning suspended, which is
 // a pardon. See journal/decisions/slow-nodes.md.
@@ -80,8 +80,7 @@ func (t *Tracker) compare(now clock.Time) {
 	}
 	health.Compare(t.comparedAt, now, subjects, &t.Commits)
 	t.subjects, t.comparedAt = subjects, now
-	t.accused, t.accusedByMost = accusers > 0, health.Convicts(accusers, sharing)
-	t.slow, t.urgency = health.Convicts(observers, sharing), health.Urgency(subjects)
+	t.accused, t.slow = accusers > 0, health.Convicts(observers, sharing)
 }
 
 // Slow reports whether this node finds p slow, or did a moment ago.
@@ -131,9 +130,6 @@ func (t *Tracker) Slow() bool { return t.slow }
 // Accused reports whether some peer finds this node slow.
 func (t *Tracker) Accused() bool { return t.accused }
 
-// AccusedByMost reports whether most of its peers find this node slow.
-func (t *Tracker) AccusedByMost() bool { return t.accusedByMost }
-
 // ShunnedByMost reports whether most of its peers have said that they shun this node.
 func (t *Tracker) ShunnedByMost() bool {
 	shunning := 0
@@ -144,6 +140,3 @@ func (t *Tracker) ShunnedByMost() bool {
 	}
 	return health.Convicts(shunning, len(t.subjects))
 }
-
-// Urgency returns this node's health.Urgency as of the last window.
-func (t *Tracker) Urgency() float64 { return t.urgency }

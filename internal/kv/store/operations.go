@@ -30,7 +30,12 @@ func (s *Store) CancelMove(id ranges.RangeID) error {
 
 // TransferLeader tries to have node to lead the range.
 func (s *Store) TransferLeader(id ranges.RangeID, to ranges.NodeID) error {
-	return s.withReplica(id, func(r *replica.Replica) error { return r.TransferLeader(to) })
+	return s.withReplica(id, func(r *replica.Replica) error { return r.TransferLeader(to, false) })
+}
+
+// EvictLeader is TransferLeader from a slow node. It does not wait for the successor's cache, and if it fails the leader steps down.
+func (s *Store) EvictLeader(id ranges.RangeID, to ranges.NodeID) error {
+	return s.withReplica(id, func(r *replica.Replica) error { return r.TransferLeader(to, true) })
 }
 
 // Split splits a range at ascending keys, and calls done with the parts.

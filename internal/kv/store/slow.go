@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -13,12 +12,8 @@ import (
 )
 
 const (
-	// A node that its peers accuse of being slow examines its leaders every shedEvery, and transfers
-	// leaderships at a rate that would leave it none after shedTime. A node that is merely overloaded
-	// thus recovers part of the way, and keeps the rest. If it shed all at once, its peers would be
-	// the next to be overloaded. A node whose queue is long goes faster in proportion: see health.Urgency.
+	// A node that its peers accuse of a backlog examines its leaders this often.
 	shedEvery = 100 * time.Millisecond
-	shedTime  = 2 * time.Second
 
 	// A node that most peers shun turns its clients away for turnAwayTime, in which its ranges elect other
 	// leaders. Clients would otherwise learn of those only from this node, range by range, behind its
@@ -26,18 +21,18 @@ const (
 	turnAwayTime = 2 * liveness.SupportDuration
 )
 
-// shed does leader shedding: the leaders on a slow node give up their leaderships. It calls them
+// shed has the leaders on a backlogged node step down. It calls them
 // directly, because they may be far down the very queue of ready replicas that makes the node slow.
 func (s *Store) shed(now clock.Time) (next clock.Time) {
 	peers, leads := s.node.Peers, s.node.Leaders.Load() > 0
 	switch {
 	case !peers.Accused():
-		s.shedTo, s.turnedAway = nil, false
-	case s.shedTo == nil && leads:
-		s.shedTo = map[ranges.NodeID]int{}
+		s.ledAccused, s.turnedAway = false, false
+	case leads:
+		s.ledAccused = true
 	}
 	// Clients wait here only if the node has led since it was accused, but then also after it has stepped down.
-	if s.shedTo != nil && !s.turnedAway && peers.ShunnedByMost() {
+	if s.ledAccused && !s.turnedAway && peers.ShunnedByMost() {
 		s.turnedAway = true
 		s.env.TurnAwayClients(now.Add(turnAwayTime))
 	}
@@ -45,31 +40,9 @@ func (s *Store) shed(now clock.Time) (next clock.Time) {
 		s.shedAt = 0
 		return clock.Never
 	}
-	if now < s.shedAt {
-		return s.shedAt
-	}
-	elapsed := shedEvery + now.Sub(cmp.Or(s.shedAt, now))
-	s.shedAt = now.Add(shedEvery)
-
-	// The busiest range goes last, as it may be the cause and would then slow the next node too.
-	var accused []*replica.Replica
-	busiest, most := 0, 0.0
-	s.each(func(r *replica.Replica) {
-		if shed, writesPerS := r.HeedAccusers(); shed {
-			if writesPerS > most {
-				busiest, most = len(accused), writesPerS
-			}
-			accused = append(accused, r)
-		}
-	})
-	if last := len(accused) - 1; last > 0 {
-		accused[busiest], accused[last] = accused[last], accused[busiest]
-	}
-	left := 1 + int(float64(len(s.replicas))/ranges.Copies*peers.Urgency()*elapsed.Seconds()/shedTime.Seconds())
-	for _, r := range accused {
-		if left > 0 && r.Shed(s.shedTo) {
-			left--
-		}
+	if now >= s.shedAt {
+		s.shedAt = now.Add(shedEvery)
+		s.each((*replica.Replica).LeaveIfHopeless)
 	}
 	return s.shedAt
 }

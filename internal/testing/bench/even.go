@@ -17,8 +17,24 @@ import (
 type holding struct {
 	api.Node
 	replicas, leaders, bytes float64
-	requests                 float64 // A second, on the ranges that it leads.
-	share                    float64 // Of replicas.
+	requests                 float64  // A second, on the ranges that it leads.
+	linked                   *holding // Leads to the same holding for all nodes that share ranges, however indirectly. See group.
+	busiest                  float64  // The most of those on one range.
+	share                    float64  // Of replicas.
+}
+
+// group returns the holding that stands for all the nodes to which h's leaderships could pass.
+func (h *holding) group() *holding {
+	for h.linked != nil {
+		h = h.linked
+	}
+	return h
+}
+
+func (h *holding) link(other *holding) {
+	if a, b := h.group(), other.group(); a != b {
+		a.linked = b
+	}
 }
 
 // excuses says which nodes whyUneven would not hold to their shares, and why.
@@ -58,7 +74,7 @@ func whyUneven(nodes []api.Node, list []api.Range, excuseWeak bool) string {
 		}
 	}
 	divide(counted, float64(len(list)), zoneLimit(nodes, mostInOneZone(list, held)))
-	return whyUnfair(counted, largest)
+	return whyUnfair(counted, largest, excuseWeak && len(excuses(nodes)) > 0)
 }
 
 // count adds the ranges to their nodes' holdings, unless one is not at rest.
@@ -77,12 +93,14 @@ func count(list []api.Range, held map[ranges.NodeID]*holding) (largest float64, 
 			if replica.Role != "voter" || held[replica.Node] == nil {
 				return 0, fmt.Sprintf("%v has a %s on %v", r.ID, replica.Role, replica.Node)
 			}
+			held[replica.Node].link(held[r.Leader])
 			held[replica.Node].replicas++
 			held[replica.Node].bytes += float64(r.Bytes)
 		}
 		leader := held[r.Leader]
 		leader.leaders++
 		leader.requests += r.WritesPerS + r.ReadsPerS
+		leader.busiest = max(leader.busiest, r.WritesPerS+r.ReadsPerS)
 		largest = max(largest, float64(r.Bytes))
 	}
 	return largest, ""
@@ -151,7 +169,7 @@ func divide(nodes []*holding, rangeCount float64, limit int) {
 	}
 }
 
-func whyUnfair(nodes []*holding, largestRange float64) string {
+func whyUnfair(nodes []*holding, largestRange float64, someExcused bool) string {
 	var mean holding
 	for _, h := range nodes {
 		n := float64(len(nodes))
@@ -161,12 +179,20 @@ func whyUnfair(nodes []*holding, largestRange float64) string {
 		mean.requests += h.requests / n
 	}
 
-	// Leaders may be uneven by as much as evens out requests. A node that is busier
-	// than the mean may shed some, and one that is less busy may take those, but no more.
+	// Leaders may be uneven by as much as evens out requests. A node that is busier than the mean may shed some. So may one
+	// with a hot range, while it is within 20% of the mean. The others of its group share those equally, or one that is less busy takes more of them.
+	sheds := func(h *holding) bool {
+		hot := h.busiest > 0.15*mean.requests && h.requests > 0.8*mean.requests
+		return h.leaders < mean.leaders && (hot || h.requests > mean.requests)
+	}
 	var shed float64
+	leadersIn, nodesIn := map[*holding]float64{}, map[*holding]float64{} // By group, without those that shed.
 	for _, h := range nodes {
-		if h.requests > mean.requests {
-			shed += max(mean.leaders-h.leaders, 0)
+		if sheds(h) {
+			shed += mean.leaders - h.leaders
+		} else {
+			leadersIn[h.group()] += h.leaders
+			nodesIn[h.group()]++
 		}
 	}
 	off := func(has, share, oneRange float64) bool {
@@ -174,7 +200,8 @@ func whyUnfair(nodes []*holding, largestRange float64) string {
 	}
 	for _, h := range nodes {
 		leaders := h.leaders - mean.leaders
-		forLoad := leaders*(h.requests-mean.requests) < 0 && leaders <= shed+1e-6
+		hasEqualPart := (shed > 0 || someExcused) && !off(h.leaders, leadersIn[h.group()]/nodesIn[h.group()], 1)
+		forLoad := sheds(h) || hasEqualPart || leaders > 0 && h.requests < mean.requests && leaders <= shed+1e-6
 		switch bytes := mean.bytes * h.share / mean.replicas; {
 		case off(h.replicas, h.share, 1):
 			return fmt.Sprintf("%v has %.0f replicas for a share of %.0f", h.ID, h.replicas, h.share)

@@ -17,6 +17,7 @@ type port struct {
 	member       admission.Member
 	turnstile    admission.Turnstile[*waiter]
 	served, late admission.Cost // In this period.
+	servedAt     time.Duration
 }
 
 // refusedAttempt is the count of attempts that ended as overload.
@@ -50,9 +51,10 @@ func (op *operation) withCredit(to ranges.RangeID, target *node, send func()) {
 	}
 }
 
-// patience returns how long an attempt waits for target's answer. As in package router, that is longer while the node is congested.
+// patience returns how long an attempt waits for target's answer. As in package router, that is longer while the node is congested,
+// unless it has fallen silent.
 func (op *operation) patience(target *node) time.Duration {
-	if !op.needsCredit {
+	if !op.needsCredit || op.c.now-target.port.servedAt > admission.MaxWait {
 		return attemptTimeout
 	}
 	return 2 * attemptTimeout * time.Duration(target.port.turnstile.TimeoutFactor())
@@ -65,6 +67,9 @@ func (pt *port) send(w *waiter, ticket admission.Ticket) {
 	}
 	sent := pt.c.now
 	w.op.returnCredit = func(served bool) {
+		if served {
+			pt.servedAt = pt.c.now
+		}
 		pt.note(w.cost(), pt.c.now-sent)
 		pt.turnstile.Advance(clock.Time(pt.c.now))
 		pt.turnstile.Answered(ticket, served)

@@ -76,8 +76,7 @@ func TestLoad(t *testing.T) {
 
 // openLoadBugs has the name and the symptom of the bug that a scene shows.
 var openLoadBugs = map[string][2]string{
-	"growth": {"slow-machines-never-stay-even", "with no fault"},
-	"surge":  {"overload-ends-redis-writes-unknown", "writes as unknown"},
+	"surge": {"overload-ends-redis-writes-unknown", "writes as unknown"},
 }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []string) {

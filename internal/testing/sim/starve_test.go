@@ -23,7 +23,7 @@ func (o ordeal) String() string {
 	return fmt.Sprintf("slowest write %v, %v in all, p99 after 5 s %v, %d leaders", o.slowest.Round(ms), o.waited.Round(ms), o.lateP99.Round(100*us), o.leaders)
 }
 
-// undergo writes to twelve ranges of three nodes, with no planner, while n1 has a fault.
+// undergo writes to twelve ranges of three nodes while n1, which is also the planner, has a fault.
 func undergo(t *testing.T, fault func(*node) (heal func())) (o ordeal) {
 	p := plainProfile(3)
 	p.latency, p.sync, p.log.LimitBytes = 200*us, 500*us, 8<<20
@@ -32,6 +32,7 @@ func undergo(t *testing.T, fault func(*node) (heal func())) (o ordeal) {
 	for i, r := range s.ledger.all[1:] {
 		s.run(fmt.Sprintf("lead %v n%d", r.id, 1+i%3))
 	}
+	s.run("plan dead-after=5m")
 	const before, length = time.Second, 8 * time.Second
 	began, open := s.now+before, 0
 	var late []time.Duration
@@ -129,9 +130,10 @@ func TestASlowNodeSharesItsLeadersEqually(t *testing.T) {
 		return store.Stats().Leaders
 	}
 	had, second, third := leaders(1), leaders(2), leaders(3)
+	s.startControlPlane(time.Hour, true) // Paused, so that nothing evens them out afterwards.
 	s.run("starve n1 percent=50 work=10us\nload k kib=0\nwait 5s")
 	toSecond, toThird := leaders(2)-second, leaders(3)-third
-	if leaders(1) > 0 || max(toSecond, toThird) > (had+1)/2 {
+	if leaders(1) > 0 || max(leaders(2), leaders(3)) > (had+second+third+1)/2 {
 		t.Errorf("of %d leaderships n1 keeps %d, n2 got %d, and n3 got %d", had, leaders(1), toSecond, toThird)
 	}
 }

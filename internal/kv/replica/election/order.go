@@ -87,9 +87,10 @@ func (o *campaignOrder) addRival(rank int) {
 	}
 }
 
-// place returns how many voters campaign before this one.
+// place returns how many voters campaign before this one. One that is changing places leaves them a turn
+// more, since a slow disk keeps a candidate from asking for votes for two syncs.
 func (o *campaignOrder) place(id ranges.RangeID) uint64 {
-	return o.ahead + (o.index+uint64(id))%o.group
+	return o.ahead + min(o.ahead, uint64(o.rank%2)) + (o.index+uint64(id))%o.group
 }
 
 // GoesFirst breaks a tie between two replicas with equal logs, the same way at both. A voter that stays comes before

@@ -15,8 +15,6 @@ var (
 	well    = viewtest.Well
 	full    = wire.Heartbeat{Healthy: true, Full: true}
 	stalled = wire.Heartbeat{Stalled: true}
-	accuser = wire.Heartbeat{Healthy: true, Finds: health.Slow}
-	shy     = wire.Heartbeat{Healthy: true, Abstains: true}
 )
 
 type peers = []wire.Heartbeat
@@ -27,26 +25,23 @@ type snapshotFor ranges.ReplicaID
 func (s snapshotFor) UnderWay(to ranges.ReplicaID) bool { return to == ranges.ReplicaID(s) }
 
 func TestWhatTheVotersNodesAllow(t *testing.T) {
-	type findings struct{ quorum, room, spares3, stalledOut, accused bool }
+	type findings struct{ quorum, room, spares3, stalledOut bool }
 	for name, c := range map[string]struct {
 		peers peers
 		want  findings
 	}{
-		"all are well":                  {peers{well, well}, findings{quorum: true, room: true}},
-		"one is down":                   {peers{well}, findings{quorum: true, room: true}},
-		"both are down":                 {nil, findings{}},
-		"one is full":                   {peers{well, full}, findings{quorum: true, room: true, spares3: true}},
-		"both are full":                 {peers{full, full}, findings{quorum: true}},
-		"a stalled one has no room":     {peers{stalled, full}, findings{quorum: true}},
-		"both have stalled":             {peers{stalled, stalled}, findings{quorum: true, room: true, stalledOut: true}},
-		"one accuser is not enough":     {peers{accuser, well}, findings{quorum: true, room: true}},
-		"both accuse":                   {peers{accuser, accuser}, findings{quorum: true, room: true, accused: true}},
-		"one accuses, and one abstains": {peers{accuser, shy}, findings{quorum: true, room: true, accused: true}},
+		"all are well":              {peers{well, well}, findings{quorum: true, room: true}},
+		"one is down":               {peers{well}, findings{quorum: true, room: true}},
+		"both are down":             {nil, findings{}},
+		"one is full":               {peers{well, full}, findings{quorum: true, room: true, spares3: true}},
+		"both are full":             {peers{full, full}, findings{quorum: true}},
+		"a stalled one has no room": {peers{stalled, full}, findings{quorum: true}},
+		"both have stalled":         {peers{stalled, stalled}, findings{quorum: true, room: true, stalledOut: true}},
 	} {
 		r := viewtest.New(t, viewtest.Voters(), c.peers...)
 		j := NewJudge(&r.Leader, snapshotFor(0))
 		quorum, _ := j.HasQuorum()
-		if got := (findings{quorum, j.HasRoom(), j.Spare(r.Follower(3)), j.StalledOut(), j.Accused()}); got != c.want {
+		if got := (findings{quorum, j.HasRoom(), j.Spare(r.Follower(3)), j.StalledOut()}); got != c.want {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}

@@ -10,28 +10,8 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
-// Package liveness defines the words accuse, shun, pardon and abstain. A leader whose followers accuse its
-// node gives up the leadership. If it does not, they shun the node, which lets the lease run out.
-
-// Accused reports whether the followers want another leader. Every live voter must accuse this node,
-// apart from those whose own nodes abstain. If one accuser were enough, a leadership could pass round a
-// ring of nodes that each accuse the next. Some accuser must also be fit to lead instead. Once most of
-// the node's peers accuse it, they speak for all its followers.
-func (j *Judge) Accused() bool {
-	successor := false
-	for i := range j.Followers {
-		f := &j.Followers[i]
-		member, _ := j.State.Desc.Replica(f.ID)
-		switch {
-		case !member.Role.InNewSet() || f.Peer.Abstains():
-		case f.Peer.Accuses() || j.Peers.AccusedByMost():
-			successor = successor || (j.Willing(f) && j.CouldLead(f))
-		case f.Peer.Live() && !mutant.On("leader-yields-to-one-accuser"):
-			return false
-		}
-	}
-	return successor
-}
+// Package liveness defines the words accuse, shun, pardon and abstain. A leader whose followers shun its
+// node gives up the leadership. If it does not, the lease runs out.
 
 // Willing reports whether f's node neither abstains nor seems slow from here.
 func (j *Judge) Willing(f *view.Follower) bool { return !f.Peer.Abstains() && !f.Peer.Slow() }
@@ -72,17 +52,4 @@ func (j *Judge) quorumOfFollowers(test func(*liveness.Peer) bool) bool {
 		f := j.Follower(other.ID)
 		return f != nil && (!f.Peer.Stalled() || mutant.On("slow-leader-yields-to-stalled")) && test(f.Peer)
 	})
-}
-
-// Heir returns the node to which a slow leader had best shed its leadership, or zero. given counts the leaderships that it
-// has shed to each peer, and Heir prefers the follower that has had the fewest. That choice of two is enough to spread
-// them almost evenly, even over peers that share very different numbers of ranges with this node.
-func (j *Judge) Heir(given map[ranges.NodeID]int) (heir ranges.NodeID) {
-	for i := range j.Followers {
-		f := &j.Followers[i]
-		if j.Willing(f) && j.CouldLead(f) && j.CaughtUp(f) && (heir == 0 || given[f.Peer.Node] < given[heir]) {
-			heir = f.Peer.Node
-		}
-	}
-	return heir
 }

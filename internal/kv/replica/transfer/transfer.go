@@ -34,6 +34,7 @@ type Transfer struct {
 	phase    phase
 	to       ranges.ReplicaID
 	deadline clock.Time
+	evicts   bool
 
 	*view.Leader
 	health *fitness.Judge
@@ -100,7 +101,7 @@ func (t *Transfer) Successor() ranges.ReplicaID { return t.to }
 
 // AwaitsWarmth reports whether f is the successor, and is worth waiting for until it has cached the range.
 func (t *Transfer) AwaitsWarmth(f *view.Follower) bool {
-	return t.phase == preparing && t.to == f.ID && !f.Warm && t.host.WantsWarmth()
+	return t.phase == preparing && t.to == f.ID && !f.Warm && !t.evicts && t.host.WantsWarmth()
 }
 
 // ToAny picks a successor, starts a transfer to it, and reports whether it could. It prefers,
@@ -154,11 +155,15 @@ func (t *Transfer) Start(to ranges.ReplicaID) bool {
 	return true
 }
 
+// Evict says that the transfer under way is from a slow node. It then does not wait for the successor's
+// cache, and if it fails, the leader makes way.
+func (t *Transfer) Evict() { t.evicts = true }
+
 func (t *Transfer) enterPhase(next phase) {
 	t.phase, t.deadline = next, t.Now().Add(phaseLimit[next])
 }
 
-func (t *Transfer) end() { t.phase, t.to, t.deadline = none, 0, 0 }
+func (t *Transfer) end() { t.phase, t.to, t.deadline, t.evicts = none, 0, 0, false }
 
 // An Outcome is what a leader must do about its transfer.
 type Outcome uint8
@@ -216,7 +221,7 @@ func (t *Transfer) Drive() Outcome {
 		t.Due(t.deadline)
 	case t.DiskFull() && t.health.MajorityMayHaveRoom() && !t.health.CatchingUp():
 		return MakeWay // It can only refuse writes, and proposes nothing that would show a broken link.
-	case t.health.Accused() && (t.health.Dispensable() || mutant.On("failed-transfer-deposes-needed-leader")):
+	case t.evicts && (t.health.Dispensable() || mutant.On("failed-transfer-deposes-needed-leader")):
 		return MakeWay // It is too slow even to transfer its leadership.
 	default:
 		t.past.noTransferUntil = t.Now().Add(earlyTransferBackoff)

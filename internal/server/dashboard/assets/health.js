@@ -39,7 +39,7 @@ function troubles(status, blocked) {
   addNodes(recentlyDamaged, 'found damage in the last day', 'if it happens again, drain the node and replace its disk');
   addNodes(n => n.abstains, 'not leading', 'followers lately did not acknowledge entries from there');
   addNodes(n => n.full, 'nearly full', 'add nodes or disk');
-  addNodes(n => n.slow, 'slow', 'peers get answers much later than from the others, so no ranges are led there');
+  addNodes(n => n.slow, 'slow', 'peers get answers much later than from the others, so fewer ranges are led there, or none');
   add(status.moves.stuck, 'warn', `${plural(status.moves.stuck, 'move')} stuck`, 'the reasons are under Moves');
   add(blocked.length && !status.moves.paused && !status.unavailable, 'warn', 'Some moves cannot begin', blocked[0]);
   return list;
@@ -105,7 +105,7 @@ function showShares(status) {
 
 function showNodes(status) {
   const urgency = n => ['bad', 'warn', 'leaving', ''].indexOf(toneOf(n)) + (isMember(n) ? 0 : 9);
-  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.missing && `${count(n.missing)} missing (${n.missing_reason})`, n.abstains && 'abstains', n.slow && 'slow', n.full && 'nearly full',
+  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.missing && `${count(n.missing)} missing (${n.missing_reason})`, n.abstains && 'abstains', n.slow && `slow (weight ${n.weight ?? 0})`, n.full && 'nearly full',
     n.damage?.what, n.waiting && `${count(n.waiting)} waiting for a copy`].filter(Boolean).join(', '));
   const numbers = ['Replicas', 'Leaders', 'Data', 'Disk free', 'Cores in use', 'Writes/s', 'Reads/s', 'Write p99', 'Read p99'];
   const rows = status.nodes.toSorted((a, b) => urgency(a) - urgency(b)).map(n => [

@@ -1,0 +1,105 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+// No swap of one leadership for another makes up for a range that is a large part of a node's requests. So that
+// part is the node's burden, and comes off its share of leaders.
+const (
+	// A range becomes a burden at three times this part of a node's other requests, and ends being one below it.
+	// Smaller changes than this are noise.
+	leastBurden = 0.15
+	// It must also have as many requests as so many average ranges. Swaps can make up for fewer.
+	burdenRanges = 100
+	// And it must be this old. The tail of time-ordered keys is a new range every so often, which soon moves on.
+	burdenAge = 30 * time.Second
+	// The other nodes take on no more than this part of their shares, which keeps their requests within requestTolerance.
+	mostRelief = 0.12
+)
+
+// A burden is the requests of a node's busiest range, as a part of what a node has without such a range.
+type burden struct {
+	part     float64
+	offSince clock.Time // Since when it has been another, or zero.
+}
+
+// reviewBurden brings n's burden up to date. One must last as long as an imbalance must for a swap, and it outlasts a split.
+func (n *node) reviewBurden(now clock.Time, f *fairShare, overloaded bool) (changed bool) {
+	var part float64
+	// If the other ranges have next to no requests, nothing is gained by leading fewer.
+	if _, busiest := n.busiest[requests].largest(); f.without.now >= leastRequests*rateScale && busiest > burdenRanges*f.mean {
+		part = min(busiest/float64(f.without.now), 2)
+	}
+	delay := leaderSwapDelay
+	if part < leastBurden || n.burden.part == 0 && part < 3*leastBurden {
+		part, delay = 0, balancingIdleTimeout
+	}
+	switch b := &n.burden; {
+	case overloaded || math.Abs(part-b.part) < leastBurden:
+		b.offSince = 0
+	case b.offSince == 0:
+		b.offSince = now
+	case now.Sub(b.offSince) < delay:
+	case part > 0 && !slices.ContainsFunc(n.ranges, func(ri *rangeInfo) bool { return n.isBusiest(ri) && now.Sub(ri.born) >= burdenAge }):
+		b.offSince = now
+	default:
+		*b = burden{part: part}
+		return true
+	}
+	return false
+}
+
+// burdens reports whether ri is its leader's burden. To pass it on would only make it another node's.
+func (ri *rangeInfo) burdens() bool {
+	return ri.leader.burden.part > 0 && ri.leader.isBusiest(ri)
+}
+
+func (n *node) isBusiest(ri *rangeInfo) bool { return ri.buckets[requests] >= n.busiest[requests].top }
+
+// relieve takes from the shares of leaders of the nodes that have a burden or a low weight. A leadership can only pass to a peer, and
+// from there to another, so what they lose goes to the nodes that they are linked with.
+func relieve(nodes []*node) {
+	seen := map[*node]bool{}
+	for _, n := range nodes {
+		if seen[n] || n.leaderShare == 0 || n.weight() == 1 && n.burden.part == 0 {
+			continue
+		}
+		linked := []*node{n}
+		seen[n] = true
+		for i := 0; i < len(linked); i++ {
+			for _, peer := range linked[i].peers {
+				if !seen[peer.node] {
+					seen[peer.node], linked = true, append(linked, peer.node)
+				}
+			}
+		}
+		relieveAmong(linked)
+	}
+}
+
+func relieveAmong(nodes []*node) {
+	var all, burdens, kept float64
+	for _, n := range nodes {
+		all, burdens = all+n.leaderShare, burdens+n.leaderShare*n.burden.part
+	}
+	borne := min(mostRelief*all/max(burdens, slack), 1)
+	for _, n := range nodes {
+		n.leaderShare = n.weight() * max(n.leaderShare*(1+borne*(burdens/all-n.burden.part)), min(n.leaderShare, 1))
+		kept += n.leaderShare
+	}
+	for _, n := range nodes {
+		n.leaderShare *= all / max(kept, slack)
+	}
+}
+
+// leadersUneven reports whether n is off its share of leaders. Relief that is still under way makes no node uneven.
+func (n *node) leadersUneven() bool {
+	has := float64(n.held.leaders)
+	share := min(max(has, min(n.plainShare, n.leaderShare)), max(n.plainShare, n.leaderShare))
+	return beyond(has-share, share, tolerance)
+}

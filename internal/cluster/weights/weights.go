@@ -1,0 +1,257 @@
+// Package weights decides how much of its share of leaders each node should have, from how late its peers find it.
+//
+// No delay is slow in itself. A node is late only beside its peers, which cancels a stall that they share. Its weight
+// falls only while they have room: at once if it is a clear outlier, and otherwise slowly. Unless they are grossly late,
+// one node in twenty has a lowered weight at most. See journal/decisions/weights.md.
+//
+// The package is pure, and a wrong weight costs time, never an answer. A new planner starts with none lowered.
+package weights
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// A node is late at lateFactor times its peers' usual delay, and at least margin more. The margin lets one be busy among idle ones.
+	lateFactor = 2
+	margin     = 2500 * time.Microsecond
+	// It is a clear outlier if it is also at clearFactor times the latest of its peers, and grossly late at grossFactor times the usual.
+	clearFactor = 1.5
+	grossFactor = 6
+
+	// An outlier loses all its weight once it has been one for surelyLate, which is longer than any one pause shows.
+	surelyLate = 1500 * time.Millisecond
+	// Another node loses a step of it every stepGap, once it has been late for longLate more than it has been prompt.
+	longLate = 30 * time.Second
+	step     = 0.25
+	stepGap  = 4 * time.Second
+	// A weight rises by the same steps. Each relapse doubles the gap between those, up to longestGap.
+	longestGap = 4 * stepGap
+	// For this long after a node's weight has begun to fall, its peers have cold caches and more to do, and
+	// only gross lateness makes another an outlier. A node that is well for twice as long has no relapse.
+	aftermath = time.Minute
+
+	// A node has no room if it is busier than mostBusy, and that shows: its delay or its median write is this long.
+	// Loops batch their work, so they are busy long before they are full.
+	mostBusy  = 0.75
+	fullDelay = 25 * time.Millisecond
+	fullWrite = 100 * time.Millisecond
+	// Admission control holds an overloaded node near those lines, so an overload counts for this long after it last showed.
+	overloadLasts = 10 * time.Second
+)
+
+// A Node is what one node last reported.
+type Node struct {
+	ID          ranges.NodeID
+	Replicas    int
+	MedianWrite time.Duration
+	ranges.PeerView
+}
+
+// A Change is a node's weight beginning to fall, or becoming whole again.
+type Change struct {
+	Node   ranges.NodeID
+	Reason string // For people.
+}
+
+// Weights holds the weight of each node. The zero Weights has them all whole.
+type Weights struct {
+	nodes      map[ranges.NodeID]*node
+	reviewedAt clock.Time
+	fellAt     clock.Time // When a whole weight last fell.
+	overloadAt clock.Time // When most nodes last had no room.
+}
+
+type node struct {
+	Node
+	peers    []*node         // Those that have measured it,
+	delays   []time.Duration // and what they found.
+	backlogs int             // How many peers find it backlogged.
+	delay    time.Duration   // What most peers find, or zero if too few have measured it.
+
+	lost         float64 // Of its weight.
+	late         bool
+	lateFor      time.Duration // How much longer it has been late than prompt, up to longLate.
+	outlierSince clock.Time
+	steppedAt    clock.Time // When its weight last changed.
+	lateAt       clock.Time // When it was last late.
+	riseGap      time.Duration
+	rising       bool // The last change of its weight was a rise.
+}
+
+// Of returns a node's weight, from 0 to 1, and whether it is late at this moment.
+func (w *Weights) Of(id ranges.NodeID) (weight float64, late bool) {
+	if n := w.nodes[id]; n != nil {
+		return 1 - n.lost, n.late
+	}
+	return 1, false
+}
+
+// Delay returns how late most of a node's peers find it, or zero if too few have timed it.
+func (w *Weights) Delay(id ranges.NodeID) time.Duration {
+	if n := w.nodes[id]; n != nil {
+		return n.delay
+	}
+	return 0
+}
+
+// Overloaded reports whether most nodes have lately had no room.
+func (w *Weights) Overloaded(now clock.Time) bool { return within(w.overloadAt, now, overloadLasts) }
+
+func within(since, now clock.Time, d time.Duration) bool { return since != 0 && now.Sub(since) < d }
+
+// Review brings the weights up to date. Call it a few times a second with all members. A silent one should have only its ID.
+func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
+	nodes, elapsed := w.measure(reports), min(now.Sub(cmp.Or(w.reviewedAt, now)), time.Second)
+	w.reviewedAt = now
+	if !haveRoom(nodes) {
+		w.overloadAt = now
+	}
+	allowed := max(len(nodes)/20, 1)
+	for _, n := range nodes {
+		if n.lost > 0 {
+			allowed--
+		}
+	}
+	for _, n := range nodes {
+		was, f := n.lost, n.compare()
+		f.room = haveRoom(n.peers) && !w.Overloaded(now)
+		f.allowed = n.lost > 0 || allowed > 0
+		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath))
+		n.weigh(now, elapsed, f)
+		switch {
+		case was == 0 && n.lost > 0:
+			w.fellAt, allowed = now, allowed-1
+			changes = append(changes, Change{n.ID, "node is slow: " + n.why(f)})
+		case was > 0 && n.lost == 0:
+			changes = append(changes, Change{n.ID, "node is no longer slow"})
+		}
+	}
+	return changes
+}
+
+// measure works out each node's delay. An observer's own delay is in all that it measures, so one counts only if most agree.
+func (w *Weights) measure(reports []Node) []*node {
+	nodes, byID := make([]*node, len(reports)), make(map[ranges.NodeID]*node, len(reports))
+	for i, r := range reports {
+		n := w.nodes[r.ID]
+		if n == nil {
+			n = new(node)
+		}
+		n.Node, n.peers, n.delays, n.backlogs, n.delay = r, n.peers[:0], n.delays[:0], 0, 0
+		nodes[i], byID[r.ID] = n, n
+	}
+	w.nodes = byID
+	for _, observer := range nodes {
+		for _, d := range observer.Delays {
+			if n := byID[d.Node]; n != nil {
+				n.peers, n.delays = append(n.peers, observer), append(n.delays, d.Delay)
+			}
+		}
+		for _, id := range observer.Slow {
+			if n := byID[id]; n != nil {
+				n.backlogs++
+			}
+		}
+	}
+	for _, n := range nodes {
+		slices.Sort(n.delays)
+		if len(n.delays) >= 2 {
+			n.delay = n.delays[(len(n.delays)-1)/2]
+		}
+	}
+	return nodes
+}
+
+// haveRoom reports whether the nodes that could do more hold at least half of the replicas.
+func haveRoom(nodes []*node) bool {
+	all, full := 0, 0
+	for _, n := range nodes {
+		all += n.Replicas
+		if n.Busy > mostBusy && (n.delay > fullDelay || n.MedianWrite > fullWrite) {
+			full += n.Replicas
+		}
+	}
+	return 2*full <= all
+}
+
+// A finding is how a node compares with its peers at one moment.
+type finding struct {
+	usual                time.Duration
+	late, outlier, gross bool
+	backlogged           bool
+	room                 bool // Its peers could take its leaders.
+	allowed              bool // Few enough other nodes have lost weight.
+}
+
+func (n *node) compare() (f finding) {
+	f.backlogged = n.Peers > 0 && health.Convicts(n.backlogs, n.Peers) // Until it reports, they may be few of many.
+	peers := slices.DeleteFunc(slices.Clone(n.peers), func(p *node) bool { return p.delay == 0 })
+	slices.SortFunc(peers, func(a, b *node) int { return cmp.Compare(a.delay, b.delay) })
+	// The median goes by replicas, so that nodes which have just joined, and have nothing to do, do not set the standard.
+	var all, below int
+	var latest time.Duration
+	for _, p := range peers {
+		all += p.Replicas
+	}
+	for _, p := range peers {
+		if 2*below < all {
+			f.usual = p.delay
+		}
+		if p.lost == 0 {
+			latest = p.delay
+		}
+		below += p.Replicas
+	}
+	f.late = f.usual > 0 && n.delay > max(lateFactor*f.usual, f.usual+margin)
+	f.outlier = f.late && float64(n.delay) > clearFactor*float64(latest)
+	f.gross = f.late && n.delay > grossFactor*max(f.usual, margin/2)
+	return f
+}
+
+func (n *node) why(f finding) string {
+	if f.backlogged {
+		return fmt.Sprintf("%d of its %d peers find it far behind", n.backlogs, n.Peers)
+	}
+	const grain = 100 * time.Microsecond
+	return fmt.Sprintf("its answers wait for %v, and its peers' for %v", n.delay.Round(grain), f.usual.Round(grain))
+}
+
+func (n *node) weigh(now clock.Time, elapsed time.Duration, f finding) {
+	n.late = f.late || f.backlogged
+	if n.late {
+		n.lateAt, n.lateFor = now, min(n.lateFor+elapsed, longLate)
+	} else {
+		n.lateFor = max(n.lateFor-elapsed, 0)
+	}
+	n.outlierSince = cmp.Or(n.outlierSince, now)
+	if !f.outlier {
+		n.outlierSince = 0
+	}
+	switch {
+	case f.backlogged, f.room && f.outlier && now.Sub(n.outlierSince) >= surelyLate:
+		n.lower(now, 1)
+	case f.room && f.allowed && n.lateFor == longLate && now.Sub(n.steppedAt) >= stepGap:
+		n.lower(now, step)
+	case n.lost > 0 && now.Sub(n.steppedAt) >= n.riseGap && now.Sub(n.lateAt) >= 2*stepGap:
+		n.lost, n.steppedAt, n.rising = n.lost-step, now, true
+	}
+}
+
+// lower takes from n's weight. A node may look well only because it leads nothing, so it gets its weight back more slowly each time.
+func (n *node) lower(now clock.Time, by float64) {
+	switch {
+	case n.lost == 0 && !within(n.steppedAt, now, 2*aftermath):
+		n.riseGap = stepGap
+	case n.rising:
+		n.riseGap = min(2*n.riseGap, longestGap)
+	}
+	n.lost, n.steppedAt, n.rising = min(n.lost+by, 1), now, false
+}

@@ -1,0 +1,153 @@
+package weights
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const tick = 100 * time.Millisecond
+
+// A mesh is nodes that all time each other. Node i+1 is at i.
+type mesh struct {
+	Weights
+	now      clock.Time
+	queuesMs []float64
+	replicas []int
+	busy     float64
+	behind   []ranges.NodeID // What all but the last node find backlogged.
+	falls    int
+}
+
+func newMesh(queuesMs ...float64) *mesh {
+	return &mesh{now: clock.Time(time.Hour), queuesMs: queuesMs, replicas: slices.Repeat([]int{100}, len(queuesMs))}
+}
+
+// run lets time pass, and returns the weights.
+func (m *mesh) run(d time.Duration) (weights []float64) {
+	reports := make([]Node, len(m.queuesMs))
+	for i, own := range m.queuesMs {
+		r := Node{ID: ranges.NodeID(i + 1), Replicas: m.replicas[i], PeerView: ranges.PeerView{Peers: len(reports) - 1, Busy: m.busy}}
+		for j, theirs := range m.queuesMs {
+			if i != j { // A round trip meets both queues.
+				r.Delays = append(r.Delays, ranges.NodeDelay{Node: ranges.NodeID(j + 1), Delay: time.Duration(max(own, theirs) * 1e6)})
+			}
+		}
+		if i < len(reports)-1 {
+			r.Slow = m.behind
+		}
+		reports[i] = r
+	}
+	for range d / tick {
+		m.now = m.now.Add(tick)
+		for _, change := range m.Review(m.now, reports) {
+			if weight, _ := m.Of(change.Node); weight < 1 {
+				m.falls++
+			}
+		}
+	}
+	for _, r := range reports {
+		weight, _ := m.Of(r.ID)
+		weights = append(weights, weight)
+	}
+	return weights
+}
+
+func want(t *testing.T, when string, got []float64, want ...float64) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Errorf("%s, the weights are %v and not %v", when, got, want)
+	}
+}
+
+func TestOnlyAnOutlierLosesItsWeightAtOnce(t *testing.T) {
+	const soon = 2 * time.Second
+	want(t, "with one mildly slow node", newMesh(2, 2, 6).run(soon), 1, 1, 0)
+	want(t, "after one late report", newMesh(2, 2, 600).run(time.Second), 1, 1, 1)
+	want(t, "with two grossly slow ones", newMesh(1, 1, 1, 9, 9).run(soon), 1, 1, 1, 0, 0)
+	want(t, "with machines of all speeds", newMesh(4, 5, 6, 10, 14).run(soon), 1, 1, 1, 1, 1)
+	want(t, "with a busy node among idle ones", newMesh(0.1, 0.1, 2).run(time.Minute), 1, 1, 1)
+	want(t, "with all slow alike", newMesh(100, 150, 190).run(time.Minute), 1, 1, 1)
+	want(t, "with only one to compare with", newMesh(1, 150).run(time.Minute), 1, 1)
+	joined := newMesh(1, 1, 1, 8, 8, 9)
+	copy(joined.replicas, []int{5, 5, 5})
+	want(t, "beside nodes that have just joined", joined.run(time.Minute), 1, 1, 1, 1, 1, 1)
+}
+
+func TestOneOfSeveralLateNodesLosesItsWeightSlowly(t *testing.T) {
+	m := newMesh(4, 4, 4, 12, 12)
+	want(t, "at first", m.run(longLate), 1, 1, 1, 1, 1)
+	want(t, "then", m.run(time.Second), 1, 1, 1, 0.75, 1)
+	want(t, "a step later", m.run(stepGap), 1, 1, 1, 0.5, 1)
+	want(t, "in the end", m.run(10*time.Minute), 1, 1, 1, 0, 1)
+}
+
+func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
+	m := newMesh(4, 4, 4, 4, 150)
+	m.run(2 * time.Second)
+	m.queuesMs[3], m.queuesMs[4] = 12, 4
+	want(t, "in the aftermath", m.run(25*time.Second), 1, 1, 1, 1, 1)
+	m.queuesMs[3] = 30
+	want(t, "with gross lateness in it", m.run(2*time.Second), 1, 1, 1, 0, 1)
+}
+
+func TestAWeightFallsOnlyWhileOthersHaveRoom(t *testing.T) {
+	m := newMesh(2, 2, 2, 150)
+	m.busy = 0.9
+	want(t, "among busy nodes with short queues", m.run(2*time.Second), 1, 1, 1, 0)
+	m = newMesh(60, 60, 60, 390)
+	m.busy = 0.9
+	want(t, "in an overload", m.run(time.Minute), 1, 1, 1, 1)
+	m.behind = []ranges.NodeID{4}
+	want(t, "with a backlog in an overload", m.run(tick), 1, 1, 1, 0)
+	during := m.Overloaded(m.now)
+	m.busy = 0.5
+	m.run(overloadLasts)
+	if !during || m.Overloaded(m.now) {
+		t.Errorf("overloaded is %v, and later %v", during, m.Overloaded(m.now))
+	}
+}
+
+// A node that is slow only while it leads must not be tried again at the same short intervals.
+func TestEachRelapseKeepsTheWeightDownForLonger(t *testing.T) {
+	m := newMesh(2, 2, 2)
+	wait := func() (waited time.Duration) {
+		m.queuesMs[2] = 50
+		m.run(2 * time.Second)
+		m.queuesMs[2] = 2
+		for m.run(time.Second)[2] < 1 && waited < time.Hour {
+			waited += time.Second
+		}
+		return waited
+	}
+	first, second, third := wait(), wait(), wait()
+	if second < first*3/2 || third < second*3/2 {
+		t.Errorf("it waited %v, %v and %v", first, second, third)
+	}
+	m.run(5 * time.Minute)
+	if again := wait(); again > first {
+		t.Errorf("after five good minutes it waited %v, and at first %v", again, first)
+	}
+}
+
+// Machines differ by up to two times, and each has spells of a few seconds in which it is up to three times as late.
+func TestNoisyMachinesAreSeldomCalledSlow(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	m := newMesh(make([]float64, 20)...)
+	for range 100 {
+		for i := range m.queuesMs {
+			m.queuesMs[i] = 5 * (1 + float64(i)/19) * min(math.Exp(0.45*rng.NormFloat64()), 3)
+		}
+		if lowered := slices.DeleteFunc(m.run(3*time.Second), func(w float64) bool { return w == 1 }); len(lowered) > 1 {
+			t.Fatalf("%d weights are lowered at once", len(lowered))
+		}
+	}
+	if m.falls == 0 || m.falls > 5 {
+		t.Errorf("a weight fell %d times in five minutes", m.falls)
+	}
+}

@@ -1,0 +1,38 @@
+# Weights in place of verdicts
+
+**The problem.** In a growth from 12 to 20 cloud machines of 4 cores, with no fault, a node was called slow 75 times, and three were excused at the end. [The verdict](slow-nodes.md) was relative, all or nothing,
+and each node acted on it alone. Shedding loaded the peers and cooled their caches, which made the next verdict. Meanwhile the hot range's leader served 31,000 writes a second to its peers' 9,000, and led as many ranges.
+
+## First the simulator
+No seed noticed when shunning was switched off, since work cost nothing. `TestLoad` charges CPU for leaders, followers and both ends of a snapshot, with one request standing for 128, and sends at a fixed rate through the shipped admission control.
+Machines differ by two times, lose up to 17% of their time, and pause. With the old rules:
+
+| Scene | Result |
+|---|---|
+| A growth | 2 seeds of 12 called a node slow four times in 25 s |
+| A surge | 5 of 12 ended writes as unknown |
+| A starved node | All 16 passed, and 2 failed with shunning off |
+
+Its clients are still a stand-in for the router, which needs goroutines and sockets.
+
+## The design
+Nodes only measure. Each reports, for each peer, the median of five windows' longest delays. One pure function at the planner makes weights of that. [The rules](../../docs/operating.md#slow-nodes) are in the manual.
+
+| Choice | The other way | Why not |
+|---|---|---|
+| Peers' delays | The node's own lag | It cannot see a link that loses packets |
+| An outlier must be later than every peer | Later than the median, as before | Uneven machines are a continuum, and its end is often twice its middle |
+| An outlier falls to 0 at once | A quarter every 5 s | A node that is stopped for 25% would be relieved in 15 s, and the limit is 5 |
+| A quarter back every 4 s, slower after a relapse | A tenth every 30 s | One false verdict would excuse a node for five minutes |
+| No room means busy *and* late | Busy alone | A loop that batches is busy long before it is full. That was [a bug](../bugs/slow-node-among-busy-ones.md) |
+| A node is compared with its peers | With all nodes | Only they can take its leaders, and the work stays linear |
+| A hot range comes off its leader's share of leaders | More swaps | A swap keeps the count, so it can shed only the difference between two ordinary ranges |
+| Only a range as busy as 100 others counts | Any with 30% of a share | In the planner's model, clusters of 200 or 300 unlike ranges then never came to rest |
+| That goes by requests | By the loops' busy share | That would also follow processors' speeds, and "even" asks for requests within 20% of the mean |
+
+A transfer from a node without weight is an *eviction*. It does not wait for the successor's cache, and if it fails the leader makes way, as an accused leader's did.
+
+Without the verdict on slow disks, `mute_node_succeeds_a_clogged_leader` failed in 4 draws of 30: an incoming voter stood while a candidate still waited for its sync. It now waits one turn more, and none of 30 fails.
+
+**Costs.** Mild slowness needs a planner, and a finished upgrade. A new planner starts with whole weights, and takes about 2 s to find a slow node again.
+A cluster counts as even while a node is getting its weight back, and names that node.
