@@ -99,6 +99,7 @@ Written by `go run ./tools/journal`.
 - [Values: beside their keys, or separated](decisions/values.md)
 - [The asker's clock vouches for the lease](decisions/vouched-reads.md)
 - [A replica that has lost its data waits](decisions/waiting-replicas.md)
+- [Weights in place of verdicts](decisions/weights.md)
 - [Crowded ranges count against health, and zones' names are checked](decisions/zones-in-the-status.md)
 
 ## Measurements
@@ -153,8 +154,6 @@ Written by `go run ./tools/journal`.
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
-- [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
-- [A slow node keeps its leaders while its peers are busy](bugs/slow-node-among-busy-ones.md)
 - [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
@@ -442,6 +441,8 @@ Written by `go run ./tools/journal`.
 - [A slow backup took far over a minute to give up on a range that was down](bugs/slow-backup-is-slow-to-give-up.md)
 - [The second sync made slow disks count as stalled](bugs/slow-disk-counts-as-stalled.md)
 - [With one node dead and slow disks, a light client was refused as overload](bugs/slow-disk-taken-for-overload.md)
+- [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
+- [A slow node keeps its leaders while its peers are busy](bugs/slow-node-among-busy-ones.md)
 - [Storage that is slow to answer is taken for hung, and no backup to it succeeds](bugs/slow-storage-taken-for-hung.md)
 - [A range with slow voters never elected a leader](bugs/slow-voters-elect-nobody.md)
 - [During an upgrade a snapshot took a forked log, although a member could prove the fork](bugs/snapshot-asks-only-its-sender.md)
