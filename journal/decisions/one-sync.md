@@ -28,3 +28,10 @@ The parity is a file's second and third pages, so that a file of either format b
 ## What failed
 An idle node writes a probe each second, and at first each took a sector where it had taken 32 bytes. The simulator's small logs then freed a segment every few seconds, and many scripts never settled.
 A probe writes only the parity, so an idle log does not grow at all. Charging the retention for every frame's padding also made relocation feed itself, so frames that only relocate are free.
+
+With the simulator's segments of 8 KB, parity doubled the log, and `log_not_kept_for_ever` failed 5 of 40 draws. Counting it towards the limit took a learner's entries too early. So a segment has at least 32 KB, which real ones always did.
+
+`blockfault log-rot` failed one run in three: one node never read its bad sector. The scenario takes the third file from the end for a full segment. When a blank file overtakes a spare that is still being filled, that one is the head, whose middle may be unused.
+Listings of the other two runs showed such overtaking, but the failed run's files were not kept. Filler is evidence in this format, so the scrub reads the rest of each segment's file too. It does not read spares.
+
+With those longer segments, the test of a bad page after each power cut failed 2 seeds of 12. Open had left a bad page of parity in a full segment, where the next bad page met it. It writes that page again.

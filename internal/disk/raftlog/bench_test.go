@@ -2,6 +2,7 @@ package raftlog_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // BenchmarkSteady appends 1 kB entries to 4,000 groups, eight to a sync, and
 // reports the loop's share apart from the disk's.
 func BenchmarkSteady(b *testing.B) {
-	for _, name := range []string{"recycled", "appended"} {
+	for _, name := range []string{"recycled", "appended", "recycledInSectors", "appendedInSectors"} {
 		b.Run(name, func(b *testing.B) {
 			l := open(b, raftlog.Dir(b.TempDir()), raftlog.Options{})
 			defer l.Close()
@@ -30,12 +31,12 @@ func BenchmarkSteady(b *testing.B) {
 					g.Evict(g.Last())
 				}
 				appended := time.Now()
-				l.Reclaim(everything)
+				reclaim(l, everything)
 				reclaimed := time.Now()
 				flush(b, l)
 				syncs = append(syncs, time.Since(reclaimed))
 				onLoop, worstReclaim = onLoop+reclaimed.Sub(start), max(worstReclaim, reclaimed.Sub(appended))
-				if name == "recycled" {
+				if strings.HasPrefix(name, "recycled") {
 					doMaintenance(b, l)
 				}
 			}

@@ -30,6 +30,9 @@ func (g *Group) Evict(through ranges.Index) {
 		return
 	}
 	n := int(min(through, g.Last()) - uncached)
+	if g.gathered != nil {
+		g.gathered.keep(g, n)
+	}
 	g.release(g.cached[:n])
 	switch {
 	case n < len(g.cached):

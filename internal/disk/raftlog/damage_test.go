@@ -52,7 +52,7 @@ func expectLost(t *testing.T, g *raftlog.Group, size int) {
 func heal(t *testing.T, l *raftlog.Log) {
 	t.Helper()
 	for range 100 {
-		l.Reclaim(oddOnly)
+		reclaim(l, oddOnly)
 		flush(t, l)
 		doMaintenance(t, l)
 		if !l.Healing() {

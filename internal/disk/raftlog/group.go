@@ -41,6 +41,7 @@ type Group struct {
 	slots          []slot
 	cached         []*raftpb.Entry
 	lost           []ranges.Index
+	gathered       *gathered // Nil unless it is about to be relocated.
 }
 
 // A slot locates an entry. It has no pointers, so the garbage collector skips it.

@@ -109,7 +109,7 @@ func (m *model) round() error {
 	for range 4 {
 		m.change()
 	}
-	m.log.Reclaim(m.truncateThrough)
+	reclaim(m.log, m.truncateThrough)
 	m.log.TrimCache()
 	batch := m.log.Seal()
 	if err := batch.Write(); err != nil {
@@ -230,7 +230,7 @@ func TestEachByteRotsInTurn(t *testing.T) {
 			running.Flip(name, offset)
 			scrub(l)
 			for again := true; again; again = l.Healing() {
-				l.Reclaim(func(*raftlog.Group, bool) (ranges.Index, bool) { return 0, false })
+				reclaim(l, func(*raftlog.Group, bool) (ranges.Index, bool) { return 0, false })
 				flush(t, l)
 			}
 			healed, err := raftlog.Open(running, m.opts)

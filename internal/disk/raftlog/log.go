@@ -10,10 +10,9 @@
 // which is called the head.
 //
 // A Log belongs to one goroutine, the node's event loop. It starts no goroutine and reads no clock. Work that waits for
-// the disk is handed out as a Batch, a Maintenance, a Fetch or a Scrub, which the caller must run
+// the disk is handed out as a Batch, a Maintenance, a Fetch, a Gather or a Scrub, which the caller must run
 // elsewhere and hand back. The caller must also call Reclaim regularly, or the log only grows.
-// Only Group.Entries and Reclaim wait for the disk themselves, to read a
-// bounded amount of the entries that have left the cache.
+// Only Group.Entries waits for the disk itself, and only where Group.Fetch would not return nil.
 // Different goroutines may use different Groups at once, provided that no method of the Log is called
 // meanwhile but Synced, Appended, Unsynced, CacheFull, Touch, UseSectors, Seal and Finish.
 //
@@ -93,7 +92,7 @@ type Log struct {
 	markFile File
 	stamped  bool  // See UseSectors.
 	markDue  bool  // The next Batch must write the mark.
-	failure  error // A failed read in Reclaim, for the next Batch to report.
+	failure  error // A failed read of a Gather, for the next Batch to report.
 
 	// mu guards what Groups change of the Log: the pending frame, the head segment's
 	// accounts, the cache's queue, the relocation and the record of damage. It also guards what Seal and Finish change.
@@ -116,9 +115,11 @@ type Log struct {
 	burstLeft  int           // For how many more frames those may be large.
 	buffers    batchBuffers
 
-	relocation *Group // Indexes the entries copied so far by the relocation that is under way, if any.
-	damage     damage
-	scrubbed   Position // Where the next Scrub begins.
+	relocation     *Group  // Indexes the entries copied so far by the relocation that is under way, if any.
+	gather         *Gather // The last, until Reclaim has no more use for it.
+	damage         damage
+	scrubbed       Position // Where the next Scrub begins.
+	scrubbedFiller filler   // The last of this pass.
 
 	// A file that no longer holds a segment goes through released and unused, and is then
 	// deleted or becomes one of the spares, which are ready to hold a new segment.

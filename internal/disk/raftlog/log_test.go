@@ -75,6 +75,18 @@ func doMaintenance(t testing.TB, l *raftlog.Log) {
 	}
 }
 
+// reclaim is Reclaim with its reads done at once.
+func reclaim(l *raftlog.Log, allow raftlog.Truncator) raftlog.Reclaimed {
+	for {
+		r := l.Reclaim(allow)
+		if r.Gather == nil {
+			return r
+		}
+		r.Gather.Do()
+		l.FinishGather(r.Gather)
+	}
+}
+
 func everything(g *raftlog.Group, _ bool) (ranges.Index, bool) { return g.Last(), false }
 
 // oddOnly keeps all the entries of the ranges with even IDs.
@@ -87,9 +99,9 @@ func churn(t testing.TB, l *raftlog.Log, n int, allow raftlog.Truncator) (last r
 	t.Helper()
 	for range n {
 		add(l.Group(1), 1000)
-		for last = l.Reclaim(allow); last.More; {
+		for last = reclaim(l, allow); last.More; {
 			flush(t, l)
-			last = l.Reclaim(allow)
+			last = reclaim(l, allow)
 		}
 		flush(t, l)
 		doMaintenance(t, l)
@@ -183,7 +195,7 @@ func TestALogThatIsOnlyTouchedStaysSmall(t *testing.T) {
 		l := open(t, fs, small)
 		for range 1500 {
 			l.Touch()
-			l.Reclaim(everything)
+			reclaim(l, everything)
 			flush(t, l)
 			doMaintenance(t, l)
 		}
@@ -272,7 +284,7 @@ func TestABusyRangeDoesNotOutrunTheRelocationOfQuietOnes(t *testing.T) {
 	}
 	for range 400 {
 		add(l.Group(1), 32<<10)
-		l.Reclaim(keptUnlessForced)
+		reclaim(l, keptUnlessForced)
 		flush(t, l)
 		doMaintenance(t, l)
 		if l.DiskBytes() > opts.LimitBytes*3/2 {
@@ -288,10 +300,10 @@ func TestReclaimRestsWhenStatesAloneExceedTheRetention(t *testing.T) {
 		flush(t, l)
 	}
 	for range 1000 {
-		l.Reclaim(everything)
+		reclaim(l, everything)
 		flush(t, l)
 	}
-	l.Reclaim(everything)
+	reclaim(l, everything)
 	if l.Unsynced() != 0 {
 		t.Error("an idle log is still writing")
 	}
@@ -321,7 +333,7 @@ func TestALargeLogIsRelocatedAPieceAtATime(t *testing.T) {
 	for range 400 {
 		add(l.Group(1), 1000)
 		for range 3 { // As if the disk were slow.
-			l.Reclaim(oddOnly)
+			reclaim(l, oddOnly)
 		}
 		if l.Unsynced() > small.SegmentBytes/2 {
 			t.Fatalf("one batch has %d bytes", l.Unsynced())
@@ -359,7 +371,7 @@ func TestARelocationFollowsChangesBetweenItsPieces(t *testing.T) {
 			add(g, 1000)
 			flush(t, l)
 		}
-		for pieces := 0; pieces < 1000 && l.Reclaim(oddOnly).More; pieces++ {
+		for pieces := 0; pieces < 1000 && reclaim(l, oddOnly).More; pieces++ {
 			flush(t, l)
 			if pieces == 2 {
 				c.change(g)
@@ -518,7 +530,7 @@ func TestAScarceLogGrowsByNoMoreThanItsCopyRoom(t *testing.T) {
 	l.SetScarce(true)
 	l.SetCopyRoom(copyRoom)
 	for more := true; more; {
-		more = l.Reclaim(func(*raftlog.Group, bool) (ranges.Index, bool) { return 0, false }).More
+		more = reclaim(l, func(*raftlog.Group, bool) (ranges.Index, bool) { return 0, false }).More
 		flush(t, l)
 		doMaintenance(t, l)
 		if grown := l.DiskBytes() - before; grown > copyRoom+small.SegmentBytes { // The head's spare comes on top.

@@ -26,7 +26,15 @@ func (l *Log) maxSegmentBytes() int64 {
 // spareBytes returns the size that a spare should have now. It grows with the
 // log, so that a quiet node takes little room.
 func (l *Log) spareBytes() int64 {
-	return min(l.maxSegmentBytes(), max(2*l.liveBytes(), l.opts.SegmentBytes/smallestShare))
+	return l.worthItsParity(min(l.maxSegmentBytes(), max(2*l.liveBytes(), l.opts.SegmentBytes/smallestShare)))
+}
+
+// worthItsParity raises a new segment's capacity so that at most a fifth of its file is parity.
+func (l *Log) worthItsParity(capacity int64) int64 {
+	if !l.lastFile.stamped() {
+		return capacity
+	}
+	return max(capacity, 4*paritySectors*sectorBytes)
 }
 
 // A Maintenance is slow work on segment files that no record waits for: recycling old segments,
@@ -66,7 +74,7 @@ func (l *Log) Maintenance() *Maintenance {
 		room -= f.capacity()
 	}
 	for _, f := range l.unused {
-		if !f.discard && l.isCurrent(f) && room > 0 && f.capacity() >= size-size/4 && f.capacity() <= 2*l.opts.SegmentBytes+pageBytes {
+		if !f.discard && l.isCurrent(f) && room > 0 && f.capacity() >= size-size/4 && f.capacity() <= 2*l.worthItsParity(l.opts.SegmentBytes)+pageBytes {
 			m.spares, room = append(m.spares, f), room-f.capacity()
 		} else {
 			m.surplus = append(m.surplus, f)

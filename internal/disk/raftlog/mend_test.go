@@ -68,7 +68,7 @@ func TestALogOpensOnceNoDamageIsOnDisk(t *testing.T) {
 	scrub(l)
 	for step := 0; l.DamageOnDisk(); step++ {
 		if step%2 == 0 {
-			l.Reclaim(oddOnly)
+			reclaim(l, oddOnly)
 		} else {
 			flush(t, l)
 		}

@@ -45,6 +45,8 @@ type model struct {
 	versions       [modelGroups][]version
 	batch          *raftlog.Batch
 	maintenance    *raftlog.Maintenance
+	gather         *raftlog.Gather
+	gathered       bool
 	written        bool
 	maintenanceRan bool
 	synced         raftlog.Position
@@ -123,6 +125,24 @@ func (m *model) advanceMaintenance() {
 	}
 }
 
+// advanceReclaim also checks that only a Gather reads.
+func (m *model) advanceReclaim() {
+	switch reads := m.fs.Reads(); {
+	case m.gather == nil:
+		m.gather, m.gathered = m.log.Reclaim(m.truncateThrough).Gather, false
+		if m.fs.Reads() != reads {
+			m.t.Fatal("Reclaim has read the disk")
+		}
+	case !m.gathered:
+		m.gather.Do()
+		m.gathered = true
+	default:
+		m.log.FinishGather(m.gather)
+		m.gather = nil
+		m.advanceReclaim()
+	}
+}
+
 // check compares l with the model as of l's last record.
 func (m *model) check(l *raftlog.Log) {
 	m.t.Helper()
@@ -178,7 +198,7 @@ func (m *model) restart() {
 		m.fs.Crash(m.rng)
 	}
 	m.fs.SetHook(func(memfs.Op, string) error { m.checkCrash(); return nil })
-	m.log, m.batch, m.maintenance = open(m.t, m.fs, m.opts), nil, nil
+	m.log, m.batch, m.maintenance, m.gather = open(m.t, m.fs, m.opts), nil, nil, nil
 	m.check(m.log)
 	m.synced = m.log.Synced()
 	for id := range m.versions {
@@ -195,7 +215,11 @@ func TestRandomWorkSurvivesACrashAtEveryStep(t *testing.T) {
 				SegmentBytes: 2048 << (seed % 3), RetentionBytes: 100 << (seed % 4 * 2), LimitBytes: 12000, CacheBytes: 3000,
 			}}
 			m.restart()
-			for range 2000 {
+			steps := 2000
+			if inSectors(t) {
+				steps = 3000 // Its smallest segments are larger, and must be recycled as often.
+			}
+			for range steps {
 				m.step()
 				must(t, m.log.CheckInvariants())
 			}
@@ -207,6 +231,9 @@ func TestRandomWorkSurvivesACrashAtEveryStep(t *testing.T) {
 }
 
 func (m *model) step() {
+	if m.gather != nil {
+		m.advanceReclaim()
+	}
 	switch n := m.rng.IntN(100); {
 	case n < 45:
 		m.change()
@@ -215,7 +242,7 @@ func (m *model) step() {
 	case n < 87:
 		m.advanceMaintenance()
 	case n < 96:
-		m.log.Reclaim(m.truncateThrough)
+		m.advanceReclaim()
 	case n < 99:
 		m.check(m.log)
 	default:

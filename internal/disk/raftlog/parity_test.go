@@ -231,7 +231,7 @@ func TestRandomWorkSurvivesABadPageAfterEachPowerCut(t *testing.T) {
 					case n < 90:
 						m.advanceMaintenance()
 					default:
-						m.log.Reclaim(m.truncateThrough)
+						reclaim(m.log, m.truncateThrough)
 					}
 				}
 				m.restartWithABadPage()
@@ -421,7 +421,7 @@ func TestABadPageIsRebuiltAfterAPowerCutHasTornTheParity(t *testing.T) {
 			l = open(t, fs, opts)
 		}
 		before := fs.Content(raftlog.MarkName)
-		l.Reclaim(func(*raftlog.Group, bool) (ranges.Index, bool) { return n - min(n, 5), false })
+		reclaim(l, func(*raftlog.Group, bool) (ranges.Index, bool) { return n - min(n, 5), false })
 		add(l.Group(2), size)
 		flush(t, l)
 		after := fs.Content(raftlog.MarkName)

@@ -1,8 +1,6 @@
 package raftlog
 
 import (
-	"errors"
-	"math"
 	"slices"
 	"sort"
 
@@ -12,10 +10,8 @@ import (
 )
 
 const (
-	// One call of Reclaim visits at most reclaimBudget groups. Relocating an entry takes a
-	// read, and counts as relocatedEntryCost visits.
-	reclaimBudget      = 256
-	relocatedEntryCost = 4
+	// One call of Reclaim visits at most reclaimBudget groups. Relocating an entry counts as a visit.
+	reclaimBudget = 256
 
 	// To free a segment, Reclaim relocates at most its size divided by relocatedShare, unless there
 	// is no other way. A larger relocation is written in pieces of that size.
@@ -38,6 +34,8 @@ type Reclaimed struct {
 	// FlushNow says that those entries wait for a flush, and that the log cannot wait
 	// long: it is halfway to its limit, or damaged.
 	FlushNow bool
+	// Gather, unless it is nil, must be done and passed to FinishGather. Reclaim does nothing until then.
+	Gather *Gather
 }
 
 // Reclaim does a bounded amount of work towards freeing the oldest segment, if that lies
@@ -50,6 +48,9 @@ type Reclaimed struct {
 func (l *Log) Reclaim(allow Truncator) Reclaimed {
 	if l.head().damaged {
 		l.pending.open() // Only a frame can end a segment.
+	}
+	if l.gather != nil && !l.gather.finished {
+		return Reclaimed{}
 	}
 	for budget := reclaimBudget; l.overdue(); budget-- {
 		oldest := l.segments[0]
@@ -68,18 +69,19 @@ func (l *Log) Reclaim(allow Truncator) Reclaimed {
 			oldest.writers, l.relocation = oldest.writers[1:], nil
 			continue
 		}
-		if !g.relocating() && !l.beginRelocation(g, flushHelps) {
+		if !g.relocating() && !l.worthRelocating(g, flushHelps) {
+			l.dropGathered()
 			return Reclaimed{Blocked: true, FlushNow: flushHelps && (l.Healing() || l.liveBytes() > l.limitBytes()/2)}
 		}
-		relocated, err := g.relocatePiece()
-		if errors.Is(err, ErrLostEntry) {
-			return Reclaimed{More: true} // The replica must learn of the loss before a placeholder is written.
-		} else if err != nil {
-			l.failure = err
-			l.pending.open()
+		if g.missing() != nil {
+			return Reclaimed{Gather: l.newGather(allow)}
 		}
-		budget -= relocated * relocatedEntryCost
+		if !g.relocating() {
+			l.chargeRelocation(g.relocationBytes())
+		}
+		budget -= g.relocatePiece()
 	}
+	l.dropGathered()
 	return Reclaimed{}
 }
 
@@ -134,23 +136,27 @@ func (g *Group) relocationBytes() int64 {
 	return g.BytesAfter(g.truncated) + int64(len(g.slots))*entryHeaderBytes
 }
 
-// beginRelocation reports whether g is to be relocated rather than waited for. If so, it charges
-// the oldest segment for that.
-func (l *Log) beginRelocation(g *Group, flushHelps bool) bool {
+// worthRelocating reports whether g is to be relocated rather than waited for.
+func (l *Log) worthRelocating(g *Group, flushHelps bool) bool {
 	oldest := l.segments[0]
 	bytes := g.relocationBytes()
 	// A lost entry is better truncated than relocated.
 	cheap := bytes == 0 || (oldest.relocatedBytes+bytes <= l.maxSegmentBytes()/relocatedShare && !(flushHelps && g.Lost() != 0))
-	makesRoom := l.scarce && l.copied+bytes <= l.copyRoom && oldest.relocatedBytes+bytes <= l.freshBytes/scarceGain
-	lastResort := !flushHelps && (l.Healing() || makesRoom || l.liveBytes() > l.limitBytes())
-	if !cheap && !lastResort {
-		return false
-	}
-	oldest.relocatedBytes += bytes
-	if makesRoom {
+	lastResort := !flushHelps && (l.Healing() || l.makesRoom(bytes) || l.liveBytes() > l.limitBytes())
+	return cheap || lastResort
+}
+
+// makesRoom reports whether a scarce log gains by a relocation of that size.
+func (l *Log) makesRoom(bytes int64) bool {
+	return l.scarce && l.copied+bytes <= l.copyRoom && l.segments[0].relocatedBytes+bytes <= l.freshBytes/scarceGain
+}
+
+// chargeRelocation counts one that begins against the oldest segment.
+func (l *Log) chargeRelocation(bytes int64) {
+	if l.makesRoom(bytes) {
 		l.copied += bytes
 	}
-	return true
+	l.segments[0].relocatedBytes += bytes
 }
 
 // relocating reports whether some pieces of g have been written, and the last has not.
@@ -158,48 +164,50 @@ func (g *Group) relocating() bool { return g.log.relocation != nil && g.log.relo
 
 // relocatePiece writes g's next entries again at the head, and returns how many. The group
 // goes on using the old copies until the last piece, so a crash in between changes nothing.
-func (g *Group) relocatePiece() (relocated int, err error) {
+func (g *Group) relocatePiece() (relocated int) {
 	l := g.log
-	r := record{kind: relocatedRecord, state: g.state, prev: g.truncated}
-	if g.relocating() && l.relocation.Last() > g.truncated {
-		r.prev, r.resumes = l.relocation.Last(), true
-	}
+	lo, hi := g.nextPiece()
+	r := record{kind: relocatedRecord, state: g.state, prev: lo - 1, resumes: lo-1 > g.truncated}
 	r.prevTerm, _ = g.Term(r.prev)
-	entries, err := g.piece(r.prev + 1)
-	if err != nil {
-		return 0, err
-	}
-	if r.prev+ranges.Index(len(entries)) < g.Last() {
+	if hi <= g.Last() {
 		r.kind = pieceRecord
 	}
+	entries := make([]*raftpb.Entry, 0, hi-lo)
+	for i := lo; i < hi; i++ {
+		entries = append(entries, g.toRelocate(i))
+	}
+	g.gathered = nil
 	truncated, before := g.truncated, l.pending.end()
 	if after := g.write(r, entries); len(entries) > 0 {
 		l.pending.relocatedBytes += int64(after - before)
 	}
 	g.Truncate(truncated) // The first pieces may be from before the latest truncation.
-	return len(entries), nil
+	return len(entries)
 }
 
-// piece returns as many entries from lo on as one record should relocate, with
-// placeholders for those that are known to be lost.
-func (g *Group) piece(lo ranges.Index) (entries []*raftpb.Entry, err error) {
+// nextPiece returns the entries [lo, hi) that the next record of g's relocation should have.
+func (g *Group) nextPiece() (lo, hi ranges.Index) {
+	lo = g.truncated + 1
+	if g.relocating() {
+		lo = max(lo, g.log.relocation.Last()+1)
+	}
 	if lo > g.Last() {
-		return nil, nil
+		return lo, lo
 	}
-	hi := g.fit(lo, min(lo+maxPieceEntries, g.Last()+1), uint64(g.log.pieceBytes()))
-	for next := lo; next < hi; next = lo + ranges.Index(len(entries)) {
-		lost := g.nextLost(next)
-		if lost == next {
-			entries = append(entries, &raftpb.Entry{Index: new(uint64(lost)), Term: new(uint64(g.slot(lost).term)), Type: new(lostKind)})
-			continue
-		}
-		sound, err := g.Entries(next, min(lost, hi), math.MaxUint64)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, sound...)
+	return lo, g.fit(lo, min(lo+maxPieceEntries, g.Last()+1), uint64(g.log.pieceBytes()))
+}
+
+// toRelocate returns entry i from memory, or a placeholder if it is known to be lost. It must not be missing.
+func (g *Group) toRelocate(i ranges.Index) *raftpb.Entry {
+	switch {
+	case g.nextLost(i) == i:
+		return &raftpb.Entry{Index: new(uint64(i)), Term: new(uint64(g.slot(i).term)), Type: new(lostKind)}
+	case i > g.uncached():
+		return g.cached[i-g.uncached()-1]
+	case g.onDisk(i):
+		return g.gatheredEntry(i)
 	}
-	return entries, nil
+	return g.log.unsyncedEntry(i, g.slot(i).at)
 }
 
 // releaseOldest drops the oldest segment from the index. The mark that follows

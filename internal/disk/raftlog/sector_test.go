@@ -209,6 +209,26 @@ func TestADroppedWriteInSectors(t *testing.T) {
 	}
 }
 
+func TestTheScrubFindsAnyBadSectorInSectors(t *testing.T) {
+	opts := raftlog.Options{SegmentBytes: 32 << 10}
+	sound := memfs.New()
+	l := open(t, sound, opts)
+	churn(t, l, 60, everything)
+	full, _, _ := l.Group(1).Locate(30)
+	head, end := l.LocateEnd()
+	for name, from := range map[string]int{full: 0, head: max(end, 3*4096)} { // The head's parity is written anew by each batch.
+		for offset := from; offset < len(sound.Content(name)); offset += 512 {
+			fs := sound.Clone()
+			l := open(t, fs, opts)
+			fs.Zero(name, offset)
+			scrub(l)
+			if l.DamagedFiles() != 1 {
+				t.Fatalf("the scrub passes over byte %d of %s", offset, name)
+			}
+		}
+	}
+}
+
 func TestABatchIsOneSyncInSectors(t *testing.T) {
 	fs := memfs.New()
 	l := open(t, fs, raftlog.Options{})

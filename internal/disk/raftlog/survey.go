@@ -22,6 +22,8 @@ type surveyed struct {
 
 func (s surveyed) usable() bool { return s.state == newSector || s.rebuilt }
 
+func isDamaged(s surveyed) bool { return s.state == damagedSector }
+
 // A survey is what the stamps say of one segment in format 3.
 type survey struct {
 	*segment
@@ -118,7 +120,6 @@ func (v *survey) neverSynced(at Position) bool {
 
 // foundDamage reports whether the segment, whose last frame is given, has anything wrong that no power cut explains.
 func (v *survey) foundDamage(last frame) bool {
-	isDamaged := func(s surveyed) bool { return s.state == damagedSector }
 	return slices.ContainsFunc(v.parity[:], isDamaged) || slices.ContainsFunc(v.sectors[:sectorsFor(last.end()-v.start)], isDamaged) ||
 		slices.ContainsFunc(v.sectors[:sectorsFor(last.start-v.start)], func(s surveyed) bool { return s.state == oldSector })
 }
@@ -164,7 +165,7 @@ func (r *recovery) closeSurvey(last frame, isHead bool) {
 	for i := range used {
 		v.segment.parity.add(v.body(i), int64(i)*sectorBytes)
 	}
-	r.rebuilt = append(r.rebuilt, v.pages(used, func(i int) bool { return v.sectors[i].rebuilt && i < used }))
+	rebuilt := v.pages(used, func(i int) bool { return v.sectors[i].rebuilt && i < used })
 
 	// The last frame may be only in the page cache, and after a failed sync not even dirty there, so it is written again.
 	// What a torn frame has left must go: it could pass for the sectors that a second torn write in the same place lacks.
@@ -172,8 +173,13 @@ func (r *recovery) closeSurvey(last frame, isHead bool) {
 		return lastFrom <= i && i <= used || isHead && i > used && v.sectors[i].state != oldSector
 	})
 	for turn := range 2 {
-		end.writes = append(end.writes, v.stamper.parityPage(make([]byte, pageBytes), turn, &v.segment.parity, last.stamp()))
+		page := v.stamper.parityPage(make([]byte, pageBytes), turn, &v.segment.parity, last.stamp())
+		end.writes = append(end.writes, page)
+		if !isHead && slices.ContainsFunc(v.parity[turn*pageSectors:][:pageSectors], isDamaged) && !slices.Contains(r.unwritable, v.number) {
+			rebuilt.writes = append(rebuilt.writes, page)
+		}
 	}
+	r.rebuilt = append(r.rebuilt, rebuilt)
 	if used > 0 {
 		r.ends = nil // This segment proves that those before it were synced.
 	}

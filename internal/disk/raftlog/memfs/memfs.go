@@ -38,6 +38,7 @@ type FS struct {
 	boot    int               // Files opened before a crash are dead after it.
 	hook    func(Op, string) error
 	reads   int
+	onRead  func()
 	failing int // How many of the next reads fail.
 }
 
@@ -59,6 +60,13 @@ func (m *FS) Reads() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.reads
+}
+
+// OnRead has f called at every read. It must not call the FS.
+func (m *FS) OnRead(f func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.onRead = f
 }
 
 // SetHook has hook called before every change, with the file's name. If it
@@ -289,6 +297,9 @@ func (h *handle) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	h.fs.reads++
+	if h.fs.onRead != nil {
+		h.fs.onRead()
+	}
 	if h.fs.failing > 0 {
 		h.fs.failing--
 		return 0, syscall.EIO
