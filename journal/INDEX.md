@@ -48,6 +48,7 @@ Written by `go run ./tools/journal`.
 - [Sending in rounds when CPU is short](decisions/metronome.md)
 - [Moving data: tables, batches, or files](decisions/moving-data.md)
 - [Names, containers and typed input](decisions/names-and-containers.md)
+- [Taking reads of the log off the loop](decisions/no-reads-on-the-loop.md)
 - [Bounds for the whole node](decisions/node-bounds.md)
 - [Old disks](decisions/old-disks.md)
 - [A node has one budget for trouble, and its calls share lasting connections](decisions/one-budget-for-trouble.md)
