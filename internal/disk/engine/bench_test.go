@@ -1,8 +1,10 @@
 package engine_test
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -171,4 +173,38 @@ func BenchmarkNodeLoad(b *testing.B) {
 	b.ReportMetric(float64(after.DebtBytes)/1e6, "debt-MB")
 	b.ReportMetric(float64(after.Sublevels), "sublevels")
 	b.ReportMetric(float64(after.Tables), "tables")
+}
+
+// BenchmarkWriteBehind measures all the CPU that one replica's storage spends on a write, with flushes and compactions.
+func BenchmarkWriteBehind(b *testing.B) {
+	const keys, keysInRange = 400_000, 100
+	for _, c := range []struct{ valueBytes, writesPerScan int }{{256, math.MaxInt}, {1024, math.MaxInt}, {256, 40}} {
+		b.Run(fmt.Sprintf("%dB/scans=%v", c.valueBytes, c.writesPerScan < math.MaxInt), func(b *testing.B) {
+			db, err := engine.Open(b.TempDir(), engine.Options{MemoryBytes: 1 << 30, RowCacheBytes: 1 << 30})
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer db.Close()
+			space, value, key := CommitStage(b, db, 1).Space, make([]byte, c.valueBytes), []byte("shipment/01234567")
+			var batch engine.Batch
+			cpu := cpuTime()
+			for n := 1; b.Loop(); n++ {
+				i := rand.Uint64N(keys)
+				home := engine.Home{Space: space, Range: ranges.RangeID(1 + i/keysInRange)}
+				binary.BigEndian.PutUint64(key[9:], i)
+				batch.Add(engine.PutData, home, key, value)
+				batch.Add(engine.PutRecord, home, append(batch.Room(9), "session0"[:8]+"0123"[n%4:][:1]...), value[:8])
+				batch.Add(engine.PutRecord, home, key[3:4], value[:24])
+				batch.ReadHere = home.Range%3 == 0
+				for db.Write(&batch); db.Backlog() > 40<<20; {
+					time.Sleep(time.Millisecond)
+				}
+				batch.Reset()
+				if stop := func(_, _ []byte) bool { return false }; n%c.writesPerScan == 0 && !db.ScanCached(space, ranges.Span{Start: "t"}, stop) {
+					_ = db.Scan(space, ranges.Span{Start: "t"}, stop) // It finds nothing, but has to put recent writes in order.
+				}
+			}
+			b.ReportMetric(float64(cpuTime()-cpu)/float64(b.N), "cpu-ns/op")
+		})
+	}
 }
