@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -60,16 +61,46 @@ func searchNodes(nodes []*node, key rowcache.Key) (i int, found bool) {
 
 // overlaid merges two sorted lists. Where both have a key, it keeps the later list's write.
 func overlaid(earlier, later []*node) []*node {
-	merged := make([]*node, 0, len(earlier)+len(later))
-	for _, n := range later {
-		i, replaces := searchNodes(earlier, n.key)
-		merged = append(append(merged, earlier[:i]...), n)
-		if replaces {
-			i++
-		}
-		earlier = earlier[i:]
+	if len(earlier) == 0 {
+		return later
 	}
-	return append(merged, earlier...)
+	merged, copied := make([]*node, 0, len(earlier)+len(later)), 0
+	for some := range slices.Chunk(later, searchedTogether) {
+		at := floors(earlier, some)
+		for i, n := range some {
+			end, order := at[i], compareKeys(earlier[at[i]].key, n.key)
+			if order < 0 {
+				end++
+			}
+			merged, copied = append(append(merged, earlier[copied:end]...), n), end
+			if order == 0 {
+				copied++
+			}
+		}
+	}
+	return append(merged, earlier[copied:]...)
+}
+
+const searchedTogether = 32
+
+// floors returns for each of wanted the place of the last node that is not after it, or else zero. Each step of a
+// search misses the processor's cache twice, so all take their steps together, and those waits overlap.
+func floors(nodes, wanted []*node) (at [searchedTogether]int) {
+	var sum byte
+	for size := len(nodes); size > 1; size -= size / 2 {
+		for i := range wanted {
+			if key := nodes[at[i]+size/2].key.Bytes; len(key) > 0 {
+				sum += key[0]
+			}
+		}
+		for i, n := range wanted {
+			if compareKeys(nodes[at[i]+size/2].key, n.key) <= 0 {
+				at[i] += size / 2
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+	return at
 }
 
 // unordered returns how many writes a scan of o might have to put in order.
