@@ -209,7 +209,7 @@ func TestMessagesDoNotAliasTheirInput(t *testing.T) {
 		if err != nil || !proto.Equal(got.Raft, want.Raft) {
 			t.Fatalf("got %v, %v; want %v", got.Raft, err, want.Raft)
 		}
-		got.Raft, want.Raft = nil, nil
+		got.Raft, got.read, want.Raft = nil, nil, nil
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %+v, want %+v", got, want)
 		}
