@@ -10,6 +10,7 @@ package keyindex
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -20,12 +21,12 @@ import (
 )
 
 const (
-	// pageBytes ends a page that is being built. An insert or a delete copies its page, and a
-	// page that inserts have doubled is forgotten.
+	// pageBytes ends a page that is being built. A page that inserts have doubled is forgotten.
 	pageBytes = 8 << 10
 
 	pageOverheadBytes = 192
-	keyOverheadBytes  = 4
+	lengthBytes       = 2
+	startBytes        = 2
 )
 
 // A Page lists every key that exists in a span. It never changes once an Index has it.
@@ -33,37 +34,41 @@ type Page struct {
 	Space uint32
 	Span  ranges.Span
 
-	keys []byte   // In order, end to end.
-	ends []uint32 // Where each key ends in keys.
+	// Each key follows its length. A page's later versions share the array, and only append to it.
+	// So an insert or a delete copies nothing but starts.
+	keys   []byte
+	starts []uint16 // Where the keys that exist begin, in their order.
+	dead   int      // How much of keys has been deleted.
 }
 
 // Append adds a key that follows all the others.
 func (p *Page) Append(key []byte) {
-	p.keys = append(p.keys, key...)
-	p.ends = append(p.ends, uint32(len(p.keys)))
+	p.starts = append(p.starts, p.store(key))
+}
+
+func (p *Page) store(key []byte) (start uint16) {
+	start = uint16(len(p.keys))
+	p.keys = append(binary.LittleEndian.AppendUint16(p.keys, uint16(len(key))), key...)
+	return start
 }
 
 // Full reports whether the page should end before the next key.
 func (p *Page) Full() bool { return p.size() >= pageBytes }
 
-func (p *Page) size() int { return len(p.keys) + keyOverheadBytes*len(p.ends) }
+func (p *Page) size() int { return len(p.keys) - p.dead + startBytes*len(p.starts) }
 
 // cost is about what the page takes in memory.
 func (p *Page) cost() int64 {
-	return int64(pageOverheadBytes + len(p.Span.Start) + len(p.Span.End) + cap(p.keys) + keyOverheadBytes*cap(p.ends))
+	return int64(pageOverheadBytes + len(p.Span.Start) + len(p.Span.End) + cap(p.keys) + startBytes*cap(p.starts))
 }
 
 // Len returns how many keys the page has.
-func (p *Page) Len() int { return len(p.ends) }
+func (p *Page) Len() int { return len(p.starts) }
 
 // Key returns the key at position i.
-func (p *Page) Key(i int) []byte { return p.keys[p.offset(i):p.ends[i]:p.ends[i]] }
-
-func (p *Page) offset(i int) uint32 {
-	if i == 0 {
-		return 0
-	}
-	return p.ends[i-1]
+func (p *Page) Key(i int) []byte {
+	key := p.keys[p.starts[i]:]
+	return slices.Clip(key[lengthBytes:][:binary.LittleEndian.Uint16(key)])
 }
 
 // Search returns the position of the first key at or after key.
@@ -71,20 +76,23 @@ func (p *Page) Search(key []byte) (i int, found bool) {
 	return sort.Find(p.Len(), func(i int) int { return bytes.Compare(key, p.Key(i)) })
 }
 
-// toggled returns a copy of p that lacks key if p has it at position i, and otherwise has it there.
+// toggled returns the next version of p, of which there may be only one. It lacks key if p has it at position i, and otherwise has it there.
 func (p *Page) toggled(i int, key []byte, present bool) *Page {
-	at, next := p.offset(i), &Page{Space: p.Space, Span: p.Span}
-	shift := uint32(len(key))
-	if present {
-		next.keys, next.ends = slices.Concat(p.keys[:at], p.keys[at+shift:]), slices.Concat(p.ends[:i], p.ends[i+1:])
-		shift = -shift
-	} else {
-		next.keys, next.ends = slices.Concat(p.keys[:at], key, p.keys[at:]), slices.Concat(p.ends[:i], []uint32{at}, p.ends[i:])
+	next := *p
+	if !present {
+		start := next.store(key)
+		next.starts = slices.Concat(p.starts[:i], []uint16{start}, p.starts[i:])
+		return &next
 	}
-	for ; i < len(next.ends); i++ {
-		next.ends[i] += shift
+	next.starts, next.dead = slices.Concat(p.starts[:i], p.starts[i+1:]), p.dead+lengthBytes+len(key)
+	if next.dead < pageBytes {
+		return &next
 	}
-	return next
+	packed := &Page{Space: p.Space, Span: p.Span}
+	for i := range next.Len() {
+		packed.Append(next.Key(i))
+	}
+	return packed
 }
 
 // An Index is a set of pages. Any goroutine may use it, but only one may call Note and Forget.
@@ -151,7 +159,7 @@ func (x *Index) Gap(space uint32, start string) (_ ranges.Span, ok bool) {
 // Add takes p over, unless it overlaps another page, or tooLate is set by the time that the
 // index is locked. It makes room by forgetting pages at random.
 func (x *Index) Add(p *Page, tooLate *atomic.Bool) {
-	p.keys, p.ends = slices.Clone(p.keys), slices.Clone(p.ends) // Without the room that Append left.
+	p.keys, p.starts = slices.Clone(p.keys), slices.Clone(p.starts) // Without the room that Append left.
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if from, to := x.overlapping(p.Space, p.Span); from == to && (tooLate == nil || !tooLate.Load()) {
