@@ -10,9 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// keptBytes is the largest output buffer that a Socket keeps once it is empty.
-const keptBytes = 256 << 10
-
 const (
 	// pieceBytes and TCP's headers fit the smallest packet that a path for IPv6 must carry.
 	pieceBytes = 1024
@@ -85,7 +82,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 	if s.sent > len(s.output)/2 {
 		s.output, s.sent = s.output[:copy(s.output, s.output[s.sent:])], 0
 	}
-	s.output = append(s.output, b...)
+	s.output = append(Grow(s.output, len(b)), b...)
 	return len(b), nil
 }
 
@@ -123,6 +120,7 @@ func (s *Socket) send(write func(fd uintptr, b []byte) (int, error), size int) e
 	s.sent += n
 	s.unsent.Add(-int64(n))
 	if s.Unsent() == 0 && cap(s.output) > keptBytes {
+		Release(s.output)
 		s.output, s.sent = nil, 0
 	}
 	return nil
