@@ -101,6 +101,7 @@ Written by `go run ./tools/journal`.
 - [The asker's clock vouches for the lease](decisions/vouched-reads.md)
 - [A replica that has lost its data waits](decisions/waiting-replicas.md)
 - [Weights in place of verdicts](decisions/weights.md)
+- [What a request costs after the steady path](decisions/write-path-cpu.md)
 - [Crowded ranges count against health, and zones' names are checked](decisions/zones-in-the-status.md)
 
 ## Measurements
