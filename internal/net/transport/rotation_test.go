@@ -2,6 +2,7 @@ package transport
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,7 +32,7 @@ func rotate(conns int, open int64) [][]time.Duration {
 }
 
 func TestABusyClientSpreadsABoundedNumberOfSendsEvenly(t *testing.T) {
-	for conns, each := range map[int]int{1: 2000, 3: 2000, 10: 2000, 48: 416, 200: 100} {
+	for conns, each := range map[int]int{1: 2000, 3: 2000, 10: 2000, 40: 500, 48: 500, 200: 500} {
 		synctest.Test(t, func(t *testing.T) {
 			atOnce := map[time.Duration]int{}
 			for i, times := range rotate(conns, 10*busyRequests) {
@@ -40,11 +41,36 @@ func TestABusyClientSpreadsABoundedNumberOfSendsEvenly(t *testing.T) {
 				}
 				for _, at := range times {
 					atOnce[at]++
-					if atOnce[at] > sendsPerStep {
+					if atOnce[at] > max(sendsPerStep, conns/maxTurnSteps) {
 						t.Fatalf("%d connections sent in a burst at %v", conns, at)
 					}
 				}
 			}
+		})
+	}
+}
+
+func TestNoRequestWaitsLongForItsTurnHoweverManyNodes(t *testing.T) {
+	for _, conns := range []int{10, 80, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &Rotation{sleep: time.Sleep}
+			r.open.Store(10 * busyRequests)
+			var sent sync.WaitGroup
+			for i := range 10 * conns { // Each connection gets a request every 2.5 ms.
+				joined := time.Now()
+				sent.Add(1)
+				r.join(&member{send: func() {
+					defer sent.Done()
+					if waited := time.Since(joined); waited > 2*time.Millisecond {
+						t.Errorf("with %d nodes, a request waited for %v", conns, waited)
+					}
+				}})
+				if i%conns == conns-1 {
+					time.Sleep(10 * fullStep)
+				}
+			}
+			sent.Wait()
+			time.Sleep(time.Second) // The run ends.
 		})
 	}
 }
