@@ -31,6 +31,9 @@ const (
 	// It is used on any connection whose two programs are of this version.
 	CreditByKind = V0_3
 
+	// ListedLeads has a client ask a node for its wire.Leads, if the node's program is of this version.
+	ListedLeads = V0_3
+
 	// ControlStreams is HTTP/2 on the control lane, between any two nodes whose programs are of this version.
 	ControlStreams = V0_3
 

@@ -192,6 +192,14 @@ func FuzzLocated(f *testing.F)  { fuzz(f, locateds, (*Located).Append, ReadLocat
 func FuzzHello(f *testing.F)    { fuzz(f, hellos, (*Hello).Append, ReadHello) }
 func FuzzWelcome(f *testing.F)  { fuzz(f, welcomes, (*Welcome).Append, ReadWelcome) }
 
+func FuzzLeads(f *testing.F) {
+	leads := []Leads{{{Range: 2, Term: 1, Clock: time.Hour}, {Range: 9, Term: 7, Clock: time.Millisecond}, {Range: 10, Term: 1, Clock: MaxStamp}}}
+	if got, err := decode(leads[0].Append(nil), ReadLeads); err != nil || !slices.Equal(got, leads[0]) {
+		f.Fatalf("got %v, %v", got, err)
+	}
+	fuzz(f, leads, (*Leads).Append, ReadLeads)
+}
+
 func FuzzMessage(f *testing.F) {
 	f.Add(new(appendMessage(0)).Append(nil))
 	f.Add(new(appendMessage(2)).Append(nil))

@@ -40,6 +40,7 @@ type Stamper struct {
 	reading time.Duration // Zero if there is none.
 	asked   clock.Time    // No later than the sending of the request that brought it.
 	until   clock.Time
+	listed  bool
 }
 
 // Due reports whether a write that is not undecided must be preceded by AskClock.
@@ -71,3 +72,14 @@ func (s *Stamper) Hear(resp *Response, sent clock.Time) {
 		*s = Stamper{reading: resp.Clock, asked: sent, until: until}
 	}
 }
+
+// List takes the Clock of a Lead, unless a reading that it has is newer or lasts longer. So
+// a Lead whose stamp has been refused is not taken again.
+func (s *Stamper) List(reading time.Duration, asked clock.Time) {
+	if until := asked.Add(LeadsLast); asked > s.asked && until > s.until {
+		*s = Stamper{reading: reading, asked: asked, until: until, listed: true}
+	}
+}
+
+// Listed reports whether the reading is a Lead's.
+func (s *Stamper) Listed() bool { return s.listed }

@@ -24,8 +24,7 @@ type Reader struct {
 	traffic meter.Traffic
 	counted atomic.Uint64 // The leader's txn.Tenure, once it counts its writes in txn.Versions.
 
-	// These are kept only while the range has a marker.
-	expiry      atomic.Pointer[leaseExpiry] // It is stored before the lease that it belongs to.
+	expiry      atomic.Pointer[leaseExpiry] // Only while the range has a marker. It is stored before its lease.
 	storedClock atomic.Int64                // The range's clock as of the data in the engine.
 
 	warmth warmth

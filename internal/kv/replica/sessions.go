@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/sessions"
 )
@@ -37,4 +39,16 @@ func (r *Replica) deleteForgotten() {
 		r.store(&r.env.batch)
 	}
 	r.due(r.env.Now().Add(5 * time.Millisecond))
+}
+
+// Lead returns the term and the Clock of a wire.Lead, or zeros if the replica would not answer wire.AskClock.
+//
+// The clock is the leader's estimate, but no further than wire.LeadsLast beyond the last entry, since a restart loses what
+// lies between. A reading that falls short for that still passes every session of the range, until one that is used after it has been forgotten.
+func (r *Reader) Lead(now clock.Time) (ranges.Term, time.Duration) {
+	l := r.lease.Load()
+	if l == nil || l.closed || !l.confirmedAfter(now.Add(-sessions.ShortRetryWindow)) {
+		return 0, 0
+	}
+	return l.term, min(l.origin.Estimate(now), time.Duration(r.storedClock.Load())+wire.LeadsLast) + time.Millisecond
 }

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
@@ -44,5 +46,30 @@ func TestReplicaTableAgreesWithAMap(t *testing.T) {
 	}
 	if table.get(0) != nil {
 		t.Error("found a replica of no range")
+	}
+}
+
+// However long the range has been quiet, and whatever it has forgotten meanwhile.
+func TestAListedClockStampsAWriteThatIsTaken(t *testing.T) {
+	l := newLone(t)
+	w := l.openWriter(Config{})
+	for i, quiet := range []time.Duration{0, 10 * time.Second, 80 * time.Second, 5 * time.Minute, 0} {
+		l.run(w.Store, quiet)
+		leads := w.ListLeads(l.now)
+		if len(leads) != 1 || leads[0].Range != ranges.FirstRange {
+			t.Fatalf("the leads are %v", leads)
+		}
+		if ahead := leads[0].Clock - w.replicas[ranges.FirstRange].State.Clock(); ahead <= 0 || ahead > wire.LeadsLast+time.Millisecond {
+			t.Errorf("after %v, the reading is %v ahead of what a restart would keep", quiet, ahead)
+		}
+		var stamper wire.Stamper
+		stamper.List(leads[0].Clock, l.now)
+		w.write(wire.Request{Op: wire.Delete}) // Another client's, with which the clock leaps.
+		l.run(w.Store, wire.LeadsLast-time.Second)
+		w.write(wire.Request{Op: wire.Delete, Stamp: stamper.Stamp(l.now)})
+		l.run(w.Store, 100*time.Millisecond)
+		if w.answers[wire.OK] != 2*(i+1) {
+			t.Fatalf("after %v, the answers are %v", quiet, w.answers)
+		}
 	}
 }

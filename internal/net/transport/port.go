@@ -39,6 +39,7 @@ type port struct {
 	started  time.Time
 	locates  atomic.Int32 // Of all connections, those that run on goroutines of their own.
 	promises quota.Promises
+	leads    leadsCache
 	wake     wake.Signal
 
 	mu      sync.Mutex

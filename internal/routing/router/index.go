@@ -167,3 +167,15 @@ func (x *index) remove(span ranges.Span, drop func(*rangeState) bool) {
 		}
 	}
 }
+
+// stretch returns the span from start to the end of a leaf, in which at least a full leaf's ranges start, if so many follow.
+func (x *index) stretch(start string) ranges.Span {
+	span, n := ranges.Span{Start: start}, 0
+	for i := max(x.leaves.floor([]byte(start)), 0); i+1 < len(x.leaves.values) && span.End == ""; i++ {
+		n += len(x.leaves.values[i].values)
+		if n >= maxLeafEntries {
+			span.End = x.leaves.key(i + 1)
+		}
+	}
+	return span
+}

@@ -51,6 +51,7 @@ type rangeState struct {
 	getRowBytes, scanRowBytes atomic.Int64
 	replaced                  atomic.Bool // A recovery has given its keys to new ranges, so it will never answer again.
 	unavailable               atomic.Bool // A replica has said so, and there has been neither news nor a final answer since.
+	found                     atomic.Bool // See table.makeRoom.
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
 
@@ -295,6 +296,12 @@ func (s *rangeState) noteFull(now clock.Time) time.Duration {
 	}
 	s.fullAt = now
 	return now.Sub(s.fullSince)
+}
+
+func (s *rangeState) inUse() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.calls > 0 || len(s.queue) > 0
 }
 
 func (s *rangeState) troubled() bool {

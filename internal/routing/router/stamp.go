@@ -98,11 +98,19 @@ func (a *clockAsk) tell(resp *wire.Response) {
 	a.home.stamper.Told(resp, a.sent)
 }
 
-// stamp returns the stamp of a write that is first sent at now, and whether the range's clock should be read before.
-func (s *rangeState) stamp(now clock.Time) (_ time.Duration, due bool) {
+// stamp returns the stamp of a write that is first sent at now.
+func (s *rangeState) stamp(now clock.Time) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.stamper.Stamp(now), s.stamper.Due(now)
+	return s.stamper.Stamp(now)
+}
+
+// mustAskClock reports whether the range's clock must be read before the call's write goes to t.
+func (c *call) mustAskClock(t target) bool {
+	c.home.mu.Lock()
+	due, listed := c.home.stamper.Due(c.since), c.home.stamper.Listed()
+	c.home.mu.Unlock()
+	return (due || listed) && !c.told.serves(c.home) && c.stampFromLeads(t, due)
 }
 
 // hearClock takes the answer to a write that was sent no sooner than sent.

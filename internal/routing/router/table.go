@@ -9,13 +9,16 @@ import (
 // A table finds the range of a key.
 //
 // A range's start never changes and ranges never merge, so an entry goes only when a recovery has
-// replaced its range. One that has split unnoticed does no harm: each new part shadows it.
+// replaced its range, or to make room: see Config.MaxRoutes. One that has split unnoticed does no harm: each new part shadows it.
 type table struct {
 	router *Router
+	limit  int // Zero for none.
 
 	mu     sync.RWMutex
 	user   index
 	system *rangeState
+	byID   map[ranges.RangeID]*rangeState // Those in user.
+	hand   string                         // Where makeRoom goes on.
 }
 
 // find returns the range that holds key. If none is known to, it returns false
@@ -29,6 +32,9 @@ func (t *table) find(key []byte, system bool) (state *rangeState, ok bool) {
 	state = t.user.floor(key)
 	if state == nil {
 		return nil, false
+	}
+	if t.limit != 0 && !state.found.Load() {
+		state.found.Store(true)
 	}
 	desc := state.desc.Load()
 	if desc == state.gapless.Load() {
@@ -66,13 +72,52 @@ func (t *table) stateFor(route ranges.Route) *rangeState {
 		}
 	}
 	if route.Desc.Generation.Recovery() > 0 {
-		t.user.remove(route.Desc.Span, func(old *rangeState) bool {
-			old.gapless.Store(nil) // It may stay, and the one after it go.
+		t.remove(route.Desc.Span, func(old *rangeState) bool {
 			old.replaced.Store(route.Desc.Replaces(old.desc.Load()))
 			return old.replaced.Load()
 		})
 	}
+	t.makeRoom()
 	state = newRangeState(t.router, route)
+	state.found.Store(true)
 	t.user.add(start, state)
+	if t.byID == nil {
+		t.byID = map[ranges.RangeID]*rangeState{}
+	}
+	t.byID[state.id] = state
 	return state
+}
+
+// withID returns a user range, or nil.
+func (t *table) withID(id ranges.RangeID) *rangeState {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byID[id]
+}
+
+// remove takes out the ranges that start within span and that drop picks. mu must be held.
+func (t *table) remove(span ranges.Span, drop func(*rangeState) bool) {
+	t.user.remove(span, func(s *rangeState) bool {
+		s.gapless.Store(nil) // It may stay, and the one after it go.
+		dropped := drop(s)
+		if dropped {
+			delete(t.byID, s.id)
+		}
+		return dropped
+	})
+}
+
+// makeRoom goes round a full table, a stretch at a time, and drops the ranges that nobody has looked for since its
+// last visit. A stretch's first range stays, so that the one before it gets no gap. mu must be held.
+func (t *table) makeRoom() {
+	if t.limit == 0 || len(t.byID) < t.limit {
+		return
+	}
+	span, first := t.user.stretch(t.hand), true
+	t.hand = span.End
+	t.remove(span, func(s *rangeState) bool {
+		keep := s.found.Swap(false) || first || s.inUse()
+		first = false
+		return !keep
+	})
 }

@@ -16,11 +16,12 @@ func (h *storeHost) routeTransactions() {
 	h.onClose(h.betweenRanges.Close)
 }
 
-// newRouter returns one whose calls travel within the connections between nodes.
+// newRouter returns one that routes by the node's map, and whose calls to peers travel within the links to those.
 func (h *storeHost) newRouter(get router.LocalGet) *router.Router {
 	return router.New(router.Config{
 		Seeds: []string{h.ports.native.Addr().String()}, TLS: h.cfg.Keys.Dialing(), Dialer: h.dialer, Cluster: h.id.Cluster,
 		Self: h.id.Node, DialPeer: h.peers.Dial, DialSelf: h.peers.DialSelf, Get: get,
+		Linked: h.peers.Linked, Map: h.control, MaxRoutes: h.budget.routes(),
 	})
 }
 

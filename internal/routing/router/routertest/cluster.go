@@ -5,6 +5,7 @@ package routertest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"net"
@@ -41,8 +42,9 @@ type Interceptor func(node ranges.NodeID, call *transport.Call, serve func() wir
 
 // A Cluster starts with both ranges on nodes 1 to 3, led by node 1.
 type Cluster struct {
-	t         testing.TB
-	showsAsks atomic.Bool
+	t          testing.TB
+	showsAsks  atomic.Bool
+	listsLeads atomic.Bool
 
 	mu        sync.Mutex
 	resumed   *sync.Cond
@@ -111,7 +113,7 @@ func (c *Cluster) Start(id ranges.NodeID) {
 	}
 	pool := quota.OrDefault(nil)
 	n := &node{Cluster: c, id: id, addr: l.Addr().String(), pool: pool, server: transport.NewServer(l, nil, pool, nil)}
-	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n, Room: transport.Room{Load: n.load}})
+	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n, Leads: n.leads, Room: transport.Room{Load: n.load}})
 	c.locked(func() { c.nodes[id] = n })
 	c.t.Cleanup(func() {
 		c.Pause(id, false)
@@ -164,6 +166,21 @@ func (c *Cluster) CutOff(id ranges.NodeID) {
 // ShowClockAsks has wire.AskClock treated like any request. Otherwise every node answers it at once, and unseen.
 func (c *Cluster) ShowClockAsks() { c.showsAsks.Store(true) }
 
+// ListLeads has nodes tell their wire.Leads. Otherwise they list none.
+func (c *Cluster) ListLeads() { c.listsLeads.Store(true) }
+
+func (n *node) leads(clock.Time) (leads wire.Leads) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, route := range n.routes[1:] {
+		if route.Leader == n.id && n.listsLeads.Load() {
+			leads = append(leads, wire.Lead{Range: route.Desc.ID, Term: route.Term, Clock: RangeClock})
+		}
+	}
+	slices.SortFunc(leads, func(a, b wire.Lead) int { return cmp.Compare(a.Range, b.Range) })
+	return leads
+}
+
 // RangeClock is what every range's clock reads.
 const RangeClock = time.Hour
 
@@ -191,6 +208,12 @@ func (c *Cluster) FreezeLookups() { c.locked(func() { c.stale = slices.Clone(c.r
 
 func index(routes []ranges.Route, key []byte) int {
 	return 1 + slices.IndexFunc(routes[1:], func(r ranges.Route) bool { return r.Desc.Span.Contains(key) })
+}
+
+// RouteOf returns the route of key's range.
+func (c *Cluster) RouteOf(key []byte) (route ranges.Route, known bool) {
+	c.locked(func() { route = c.routes[index(c.routes, key)] })
+	return route, true
 }
 
 // Lead makes a node the leader of key's range, in a new term. Zero leaves it none.
