@@ -34,5 +34,7 @@ A transfer from a node without weight is an *eviction*. It does not wait for the
 
 Without the verdict on slow disks, `mute_node_succeeds_a_clogged_leader` failed in 4 draws of 30: an incoming voter stood while a candidate still waited for its sync. It now waits one turn more, and none of 30 fails.
 
+While a node's loops lag by 25 ms, its splits wait up to a second, and its campaigns are four times as far apart. One that is busy and late has a quarter as many transfers at a time. What each of these gains was not measured.
+
 **Costs.** Mild slowness needs a planner, and a finished upgrade. A new planner starts with whole weights, and takes about 2 s to find a slow node again.
 A cluster counts as even while a node is getting its weight back, and names that node.

@@ -133,6 +133,8 @@ func printStatus(w io.Writer, s api.Status) {
 		}
 		if n.Full {
 			state += ", nearly full"
+		} else if n.SmallDisk() {
+			state += fmt.Sprintf(", little room (weight %.2f)", n.RoomWeight)
 		}
 		data := reportedSize(n.Bytes, n.Replicas > 0 && (s.Planner == 0 || n.State == api.Suspect || n.State == api.Dead))
 		peers := "-"

@@ -19,6 +19,9 @@ type Reading struct {
 	Busy float64
 }
 
+// Lagging reports whether work that can wait should.
+func (r Reading) Lagging() bool { return r.Lag > memory/4 }
+
 // A Gauge is told of each round, and makes Readings. Any goroutine may use it. All times must be from one clock.
 type Gauge struct {
 	mu      sync.Mutex

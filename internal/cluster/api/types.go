@@ -152,6 +152,8 @@ type Node struct {
 
 	// Weight is the part of a full share of leaders that it should have. It is below 1 while the node is slow.
 	Weight float64 `json:"weight"`
+	// RoomWeight is the part of a full share of replicas, and so of leaders, that its disk has room for.
+	RoomWeight float64 `json:"room_weight"`
 	// DelayMs is how long its answers to its peers wait at worst, and Busy is the share of their time that its loops work.
 	// Both are zero while it takes no writes.
 	DelayMs float64 `json:"delay_ms"`
@@ -173,6 +175,9 @@ type Node struct {
 	Damage  Damage `json:"damage,omitzero"`
 	IO      IO     `json:"io,omitzero"`
 }
+
+// SmallDisk reports whether n has a smaller share than others for lack of room. A planner of version 0.2.0 gives no RoomWeight.
+func (n Node) SmallDisk() bool { return !n.Full && !n.Slow && n.RoomWeight > 0 && n.RoomWeight < 1 }
 
 // IO counts what a node has asked of its disk. Only differences between two readings
 // mean anything, and a restart of the node resets some of the counts.

@@ -103,3 +103,6 @@ func (n *node) leadersUneven() bool {
 	share := min(max(has, min(n.plainShare, n.leaderShare)), max(n.plainShare, n.leaderShare))
 	return beyond(has-share, share, tolerance)
 }
+
+// relief returns by how much weights and burdens lower n's share of leaders.
+func (n *node) relief() float64 { return n.plainShare - n.leaderShare }

@@ -49,7 +49,7 @@ func (p *Planner) balanceLeaders() {
 	for len(givers) > 0 && !p.outOfBudget() {
 		from := givers[0]
 		switch {
-		case from.leaderSurplus() <= slack && !p.leadersStuck || from.transfers >= transferDocket:
+		case from.leaderSurplus() <= slack && !p.leadersStuck || from.transfersFull():
 			givers = givers[1:]
 		case p.transferDirectly(from) || p.transferByChain(from, deadEnds):
 			p.leaderBalancing.lastOperation = p.now
@@ -58,7 +58,7 @@ func (p *Planner) balanceLeaders() {
 			}
 		default:
 			// The nodes that lack leaders may hold no replica to lead, while this one has one to spare.
-			if p.transfers+p.running == 0 && beyond(from.leaderSurplus(), from.leaderShare, tolerance) && from.surplus() > 1-slack &&
+			if p.transfers+p.running == 0 && from.leadersUneven() && from.surplus() > 1-slack &&
 				!p.overloaded && !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.member() && !n.takesLeaders(p.now) }) {
 				p.sendAlongChain(from, p.where((*node).member))
 			}
@@ -96,10 +96,10 @@ func (p *Planner) transferDirectly(from *node) bool {
 			return true
 		}
 		for _, to := range ri.nodes.all() {
-			if !p.transferHelps(from, to) || to.transfers >= transferDocket || ri.cutOff(to, nil) {
+			if !p.transferHelps(from, to) || to.transfersFull() || ri.cutOff(to, nil) {
 				continue
 			}
-			gain := p.fair[requests].closer(ri, hop{from, to}, from.leaderSurplus()-to.leaderSurplus(), 0)
+			gain := p.fair[requests].closer(ri, hop{from, to}, float64(from.planned.leaders-to.planned.leaders)+from.relief()-to.relief(), 0)
 			if best == nil || gain > bestGain || gain == bestGain && to.leaderSurplus() < successor.leaderSurplus() {
 				best, successor, bestGain = ri, to, gain
 			}
@@ -129,7 +129,7 @@ func (p *Planner) transferByChain(from *node, deadEnds map[*node]bool) bool {
 				return true
 			}
 			for _, n := range ri.nodes.all() {
-				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfers >= transferDocket || ri.cutOff(n, nil) {
+				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfersFull() || ri.cutOff(n, nil) {
 					continue
 				}
 				via[n], reached = ri, append(reached, n)

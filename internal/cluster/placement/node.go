@@ -75,7 +75,8 @@ type node struct {
 	leaderShare float64
 	plainShare  float64 // Of leaders, if all weights were whole and no node had a burden.
 	burden      burden
-	capped      bool // Its share is what it has, because it can take no more.
+	capped      bool // Its share is less than a full one, because it can take no more.
+	disk        disk
 
 	receiving, sending, reserved int64 // Bytes of its dockets that pending moves take up, and of follow-up moves to it.
 	incoming, outgoing           int   // Pending moves.
@@ -118,6 +119,11 @@ func (n *node) weight() float64 {
 // range, because being the planner may be what makes it slow.
 func (n *node) mustShed(system bool) bool {
 	return !n.member() || n.Health != Live || (n.weight() == 0 && !system)
+}
+
+// transfersFull reports whether n has as many leadership transfers pending as balancing may give it. Each costs its loops a cold range.
+func (n *node) transfersFull() bool {
+	return n.transfers >= transferDocket || n.Strained && n.transfers >= transferDocket/4
 }
 
 func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && now >= n.leadsFrom }

@@ -62,6 +62,7 @@ type Planner struct {
 	fair                              [kinds]fairShare
 	rising, warmingUp                 timerList  // See demand.
 	meanBytes                         float64    // The mean size of a replica.
+	fullShare                         float64    // The largest share of replicas.
 	steadyMeanBytes                   float64    // meanBytes when it last changed much,
 	steadySince                       clock.Time // and when that was.
 	emptyRanges                       int        // How many ranges were empty when filling last saw many get data.
@@ -117,7 +118,7 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 	n := p.node(to.ID)
 	was := *n
 	// Free space changes all the time, and alone is no reason to visit the node's ranges.
-	n.Room = to.Room
+	n.Room, n.Strained = to.Room, to.Strained
 	if n.lacksRoom && n.Room.Free > was.Room.Free {
 		n.lacksRoom, p.unpark = false, p.queues[parked].Len()
 	}

@@ -111,8 +111,8 @@ func TestGrowthEvensOutAllButOutsizeRanges(t *testing.T) {
 	}
 	m.wantRequestsEven()
 	m.run(2 * time.Minute)
-	if replicas, bytes, leaders, _ := m.spread(); max(replicas, bytes, leaders) > 0.04 {
-		t.Errorf("replicas are off by %.3f, bytes by %.3f and leaders by %.3f", replicas, bytes, leaders)
+	if replicas, bytes, _, _ := m.spread(); max(replicas, bytes) > 0.04 {
+		t.Errorf("replicas are off by %.3f, and bytes by %.3f", replicas, bytes)
 	}
 	busiest, mean := make([]float64, len(m.nodes)), 0.0
 	for _, r := range m.ranges[1:] {
@@ -120,6 +120,11 @@ func TestGrowthEvensOutAllButOutsizeRanges(t *testing.T) {
 		mean += (r.WritesPerS + r.ReadsPerS) / float64(len(m.nodes))
 	}
 	for i, served := range m.served() {
+		// Only the leader of a very busy range may lead less, and the others take on a little each.
+		leaders := float64(m.Totals(m.nodes[i].ID).Leaders*len(m.nodes)) / float64(len(m.ranges))
+		if leaders < 0.96 && busiest[i] < 0.4*mean || leaders > 1.04+mostRelief {
+			t.Errorf("n%d has %.2f of the mean of leaders, and its busiest range %.2f of the mean of requests", i+1, leaders, busiest[i]/mean)
+		}
 		most := 1 + requestTolerance
 		if share := busiest[i] / mean; share > outsizeShare {
 			most += share

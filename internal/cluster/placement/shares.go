@@ -26,25 +26,28 @@ func (p *Planner) connected(a, b *node) bool {
 }
 
 // divideShares works out what each node should hold. Shares are equal, except
-// that a zone holds no more of a range than its limit, and that a full or slow
-// node is not asked to grow. It may shrink: full disks are why nodes get added.
+// that a zone holds no more of a range than its limit, and that no node
+// gets more than its ceiling: see room.go.
 func (p *Planner) divideShares() {
 	for _, n := range p.nodes {
 		n.share, n.capped = 0, false
 	}
+	setCeilings(p.nodes, p.now)
 	for again := true; again; {
 		p.levelShares()
 		again = false
 		for _, n := range p.nodes {
-			cannotGrow := n.Room.NearlyFull() || n.stillSlow
-			if cannotGrow && !n.capped && n.surplus() < 0 {
-				n.share, n.capped, again = float64(n.planned.replicas), true, true
+			if !n.capped && n.share > n.disk.ceiling {
+				n.share, n.capped, again = n.disk.ceiling, true, true
 			}
 		}
 	}
+	keepUnplaced(p.zones, p.userRanges()*ranges.Copies, p.userRanges()*float64(p.zoneLimit))
 	var sum holding
+	p.fullShare = 0
 	for _, n := range p.nodes {
-		if !n.capped {
+		p.fullShare = max(p.fullShare, n.share)
+		if !n.capped || n.takesForBalance() {
 			sum.replicas += n.planned.replicas
 			sum.bytes += n.planned.bytes
 		}
@@ -116,7 +119,7 @@ func (p *Planner) divideLeaders() {
 		replicas := float64(n.planned.replicas)
 		switch {
 		case n.capped:
-			n.leaderShare = min(1, replicas*float64(p.members)/(ranges.Copies*max(p.userRanges(), 1)))
+			n.leaderShare = min(1, replicas/max(p.fullShare, 1))
 		case n.share > 0 && beyond(n.surplus(), n.share, tolerance):
 			inProportion := replicas / n.share
 			has := float64(n.planned.leaders) * float64(p.members) / max(p.userRanges(), 1)

@@ -102,6 +102,15 @@ func (w *Weights) Delay(id ranges.NodeID) time.Duration {
 	return 0
 }
 
+// Strained reports whether a node has no room for more work.
+func (w *Weights) Strained(id ranges.NodeID) bool {
+	return w.nodes[id] != nil && w.nodes[id].strained()
+}
+
+func (n *node) strained() bool {
+	return n.Busy > mostBusy && (n.delay > fullDelay || n.MedianWrite > fullWrite)
+}
+
 // Overloaded reports whether most nodes have lately had no room.
 func (w *Weights) Overloaded(now clock.Time) bool { return within(w.overloadAt, now, overloadLasts) }
 
@@ -175,7 +184,7 @@ func haveRoom(nodes []*node) bool {
 	all, full := 0, 0
 	for _, n := range nodes {
 		all += n.Replicas
-		if n.Busy > mostBusy && (n.delay > fullDelay || n.MedianWrite > fullWrite) {
+		if n.strained() {
 			full += n.Replicas
 		}
 	}

@@ -138,7 +138,6 @@ func TestAnIdleStoreGivesBackTheSpaceOfDeletedKeys(t *testing.T) {
 			delete(s.values, key)
 		}
 	}
-	Must(t, s.db.FlushNow())
 	s.shrinks(1.5 + 18.0/6.4) // The fixed allowance is large beside the 6.4 MB that are left.
 }
 

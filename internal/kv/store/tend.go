@@ -12,7 +12,7 @@ import (
 
 const (
 	// electionGap spaces a node's campaigns, so that losing a peer that led
-	// thousands of ranges does not crowd out the ranges that are still serving.
+	// thousands of ranges does not crowd out the ranges that are still serving. It is longer while the loops lag.
 	electionGap   = 100 * time.Microsecond
 	electionBurst = 64
 
@@ -172,10 +172,14 @@ func (s *Store) refreshNow() clock.Time {
 }
 
 // electionSlot returns when the next campaign on this node may start. Shards may call it in parallel.
-func (t *scheduler) electionSlot(now clock.Time) clock.Time {
+func (t *scheduler) electionSlot(now clock.Time, lagging bool) clock.Time {
+	gap := electionGap
+	if lagging {
+		gap *= 4
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.nextElection = max(t.nextElection, now.Add(-electionBurst*electionGap)).Add(electionGap)
+	t.nextElection = max(t.nextElection, now.Add(-electionBurst*electionGap)).Add(gap)
 	return t.nextElection
 }
 

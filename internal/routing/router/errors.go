@@ -87,6 +87,9 @@ func (r refusal) Error() string {
 	if r.code == wire.Unavailable && r.detail != "" {
 		return fmt.Sprintf("%v does not serve %v: %s", r.node, r.id, r.detail)
 	}
+	if r.code == wire.DiskFull && r.detail != "" {
+		return fmt.Sprintf("there is no disk space for %v on %s", r.id, r.detail)
+	}
 	if r.code == wire.Locked && r.detail != "" {
 		return fmt.Sprintf("%v says of %v that %s", r.node, r.id, r.detail)
 	}

@@ -39,6 +39,10 @@ func (inc *incarnation) warning() string {
 		texts = append(texts, "it cannot save sightings.json, so it cannot end the doubt about a peer that reboots; see its log")
 	}
 	if h := inc.host.Load(); h != nil {
+		m := h.db.Metrics()
+		if text := sizingWarning(m.LiveBytes, inc.cfg.Memory, m.Tables+m.ValueFiles, descriptorLimit()); text != "" {
+			texts = append(texts, text)
+		}
 		if text := h.lockWarning(); text != "" {
 			texts = append(texts, text)
 		}

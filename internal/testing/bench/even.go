@@ -62,18 +62,29 @@ func whyUneven(nodes []api.Node, list []api.Range, excuseWeak bool) string {
 	if reason != "" {
 		return reason
 	}
-	var counted []*holding
+	var counted, small []*holding
 	for _, n := range nodes {
 		switch h := held[n.ID]; {
 		case n.State != api.Live && h.replicas > 0:
 			return fmt.Sprintf("%v is %s, and has %.0f replicas", n.ID, n.State, h.replicas)
 		case n.Garbage > 0 && (n.State == api.Live || n.State == api.Draining):
 			return fmt.Sprintf("%v has not deleted %d removed replicas", n.ID, n.Garbage)
+		case n.SmallDisk():
+			small = append(small, h)
 		case n.State == api.Live && !(excuseWeak && (n.Slow || n.Full)):
 			counted = append(counted, h)
 		}
 	}
 	divide(counted, float64(len(list)), zoneLimit(nodes, mostInOneZone(list, held)))
+	var fullShare float64
+	for _, h := range counted {
+		fullShare = max(fullShare, h.share)
+	}
+	for _, h := range small {
+		if share := h.RoomWeight * fullShare; math.Abs(h.replicas-share) > max(0.05*share, 1)+1e-6 {
+			return fmt.Sprintf("%v has %.0f replicas for a share of %.0f", h.ID, h.replicas, share)
+		}
+	}
 	return whyUnfair(counted, largest, excuseWeak && len(excuses(nodes)) > 0)
 }
 

@@ -84,7 +84,7 @@ func requestsOf(r api.Range) float64 { return r.WritesPerS + r.ReadsPerS }
 // serving returns the nodes that are meant to serve equal shares of the requests.
 func (w *watcher) serving(nodes []api.Node) (ids []ranges.NodeID) {
 	for _, n := range nodes {
-		if n.State == api.Live && !(w.excuseWeak && len(excuses([]api.Node{n})) > 0) {
+		if n.State == api.Live && !n.SmallDisk() && !(w.excuseWeak && len(excuses([]api.Node{n})) > 0) {
 			ids = append(ids, n.ID)
 		}
 	}

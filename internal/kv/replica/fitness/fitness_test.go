@@ -88,3 +88,10 @@ func TestAVoterThatAcknowledgesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderWithRoomNamesTheFullNodes(t *testing.T) {
+	r := viewtest.New(t, viewtest.Voters(), full, full)
+	if j := NewJudge(&r.Leader, snapshotFor(0)); j.FullNodes() != "n2, n3" {
+		t.Errorf("it names %q", j.FullNodes())
+	}
+}

@@ -2,6 +2,7 @@ package fitness
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -22,6 +23,17 @@ func (j *Judge) full(f *view.Follower) bool {
 		return j.DiskFull()
 	}
 	return f.Peer.Full() && j.Range() != ranges.SystemRange
+}
+
+// FullNodes names the range's nodes whose disks are full, for people.
+func (j *Judge) FullNodes() string {
+	var names []string
+	for _, other := range j.State.Desc.Replicas {
+		if j.full(j.Follower(other.ID)) {
+			names = append(names, other.Node.String())
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // MajorityHasRoom reports whether the range can do without its full voters. One that is stalled or silent

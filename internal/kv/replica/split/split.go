@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/strain"
 	"github.com/drover-kv/drover/internal/kv/loadsplit"
 	"github.com/drover-kv/drover/internal/kv/replica/meter"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
@@ -89,9 +90,10 @@ func (s *Splitter) Request(keys []string, reason string, done func([]*ranges.Des
 }
 
 // Next returns the keys of the split that is to be proposed now, or nil. The caller must then call Proposed.
-func (s *Splitter) Next() []string {
+// It waits for followers that lag, and while the loops do.
+func (s *Splitter) Next(loops func() strain.Reading) []string {
 	q := s.request
-	if q == nil || q.index != 0 {
+	if q == nil || q.index != 0 || loops().Lagging() && !s.Due(q.at.Add(splitTimeout)) {
 		return nil
 	}
 	for i := range s.Followers {

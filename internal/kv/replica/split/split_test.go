@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/strain"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 	"github.com/drover-kv/drover/internal/kv/replica/view/viewtest"
@@ -31,7 +32,7 @@ func TestASplitWaitsForFollowersThatCanCatchUp(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.Wait(c.waited)
-		if due := s.Next() != nil; due != c.due || !s.Busy() {
+		if due := s.Next(lag(0)) != nil; due != c.due || !s.Busy() {
 			t.Errorf("%s: the split is due: %v", name, due)
 		}
 	}
@@ -47,8 +48,8 @@ func TestALeaderKeepsOnlyTheFirstPartOfAProposedSplit(t *testing.T) {
 		t.Fatalf("%v, and the range keeps %v", err, s.Keeps())
 	}
 	s.Proposed(r.Append(1))
-	if s.Keeps().End != "m" || s.Next() != nil {
-		t.Errorf("it keeps %v, and proposes %q", s.Keeps(), s.Next())
+	if s.Keeps().End != "m" || s.Next(lag(0)) != nil {
+		t.Errorf("it keeps %v, and proposes %q", s.Keeps(), s.Next(lag(0)))
 	}
 	_, finish := s.Applied()
 	finish(nil)
@@ -82,5 +83,21 @@ func TestAScanSplitsARangeThatIsTooLarge(t *testing.T) {
 		if splits := s.Scanned(scan); splits != c.splits || s.Active() != splits {
 			t.Errorf("%s: it splits: %v", name, splits)
 		}
+	}
+}
+
+func lag(d time.Duration) func() strain.Reading {
+	return func() strain.Reading { return strain.Reading{Lag: d} }
+}
+
+func TestASplitGivesWayToLaggingLoopsForAWhile(t *testing.T) {
+	r := viewtest.New(t, viewtest.Voters())
+	s := New(&r.Leader)
+	if err := s.Request([]string{"m"}, "size", nil); err != nil || s.Next(lag(time.Second)) != nil || s.Next(lag(0)) == nil {
+		t.Errorf("it does not wait for the loops alone: %v", err)
+	}
+	r.Wait(splitTimeout)
+	if s.Next(lag(time.Second)) == nil {
+		t.Error("it waits for ever")
 	}
 }
