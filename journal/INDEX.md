@@ -96,6 +96,7 @@ Written by `go run ./tools/journal`.
 - [What a write costs the event loop](decisions/thin-path.md)
 - [One conditional transaction, coordinated by its first key's leader](decisions/transactions.md)
 - [The status shows what was counted, and what has arrived](decisions/true-figures.md)
+- [Shares follow room](decisions/unequal-disks.md)
 - [Rolling upgrades](decisions/upgrades.md)
 - [Values: beside their keys, or separated](decisions/values.md)
 - [The asker's clock vouches for the lease](decisions/vouched-reads.md)
