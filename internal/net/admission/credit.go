@@ -95,7 +95,10 @@ func (l *Ledger[T]) Close() {
 
 // Heard notes that something has arrived from c, and returns what that is to be told. Once in each Period is enough.
 func (l *Ledger[T]) Heard(c *Client) Grants {
-	return l.credit.grants(func(kind Kind, p *Pool) Grant { return p.Heard(&c.members[kind]) })
+	return l.credit.grants(func(kind Kind, p *Pool) Grant {
+		c.members[kind].Party = c.Party
+		return p.Heard(&c.members[kind])
+	})
 }
 
 // Read notes that reads of that cost have been served, each in so long a time.

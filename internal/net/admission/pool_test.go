@@ -35,7 +35,7 @@ func TestLongRoundsShrinkThePool(t *testing.T) {
 			p.Review(0, 0)
 		}
 	}
-	if got, want := p.Grant(), (Grant{Portion: leastPool, Congested: true}); got != want {
+	if got, want := p.GrantOf(0), (Grant{Portion: leastPool, Congested: true}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
@@ -50,7 +50,19 @@ func TestLatenessThatCreditCannotMendCostsNoThroughput(t *testing.T) {
 	for range 100 {
 		p.Review(perPeriod, perPeriod)
 	}
-	if credit, needed := p.Grant().Portion+perPeriod/2, perPeriod*130/100; credit < needed {
+	if credit, needed := p.GrantOf(0).Portion+perPeriod/2, perPeriod*130/100; credit < needed {
 		t.Errorf("the credit is %d, and %d must be in flight", credit, needed)
+	}
+}
+
+func TestMoreConnectionsBringAPartyNoMoreCredit(t *testing.T) {
+	const hog, modest, connections = 1, 2, 512
+	var p Pool
+	for range connections {
+		p.Heard(&Member{Party: hog})
+	}
+	p.Heard(&Member{Party: modest})
+	if each, one := p.GrantOf(hog).Portion, p.GrantOf(modest).Portion; each*connections != fullPool/2 || one != fullPool/2 {
+		t.Errorf("each of the hog's connections gets %d, and the other party's only one %d", each, one)
 	}
 }

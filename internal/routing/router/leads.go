@@ -2,6 +2,7 @@ package router
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -16,17 +17,29 @@ const (
 	// Leads that writes rely on are renewed when half of their time is over.
 	renewLeadsAfter = wire.LeadsLast / 2
 
-	// A node to which calls are redirected is asked this often at most.
-	redirectedLeadsAfter = time.Second
+	// A node that is gaining ranges is asked this often.
+	gainingLeadsAfter = 1500 * time.Millisecond
 )
 
 // nodeLeads is what one node has last said that it leads.
 type nodeLeads struct {
+	gaining atomic.Bool // Its latest leads had news.
+
 	mu       sync.Mutex
 	leads    wire.Leads // For the ranges whose routes have been learned since.
 	asOf     clock.Time // When those were asked for.
 	askedAt  clock.Time
 	neededAt clock.Time
+}
+
+// followLeads asks t for its leads if the call has been redirected there, and from then on until they bring no news.
+func (c *call) followLeads(t target) {
+	why, refused := c.lastErr.(refusal)
+	if refused && why.node != t.node.id && (why.code == wire.NotLeader || why.code == wire.WrongRange) {
+		c.router.askLeads(t, gainingLeadsAfter, clock.Now())
+	} else if t.node.leads.gaining.Load() && c.lastErr == nil {
+		c.router.askLeads(t, gainingLeadsAfter, c.since)
+	}
 }
 
 // stampFromLeads is for a write to t whose range has told the router no clock lately. It
@@ -71,22 +84,26 @@ func (r *Router) learnLeads(of *node, leads wire.Leads, asked clock.Time) {
 	of.leads.mu.Lock()
 	of.leads.leads, of.leads.asOf = leads, asked
 	of.leads.mu.Unlock()
+	gaining := false
 	for _, lead := range leads {
 		if s := r.table.withID(lead.Range); s != nil {
-			resumeAll(s.hearLead(of, lead, asked))
+			freed, news := s.hearLead(of, lead, asked)
+			gaining = gaining || news
+			resumeAll(freed)
 		}
 	}
+	of.leads.gaining.Store(gaining)
 }
 
-// hearLead returns the calls that the news frees.
-func (s *rangeState) hearLead(of *node, lead wire.Lead, asked clock.Time) (freed []*call) {
+// hearLead returns what learn does.
+func (s *rangeState) hearLead(of *node, lead wire.Lead, asked clock.Time) (freed []*call, news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stamper.List(lead.Clock, asked)
 	if lead.Term <= s.newest {
-		return nil
+		return nil, false
 	}
 	s.leader, s.term, s.newest = of.id, lead.Term, lead.Term
 	s.unavailable.Store(false)
-	return s.pop(len(s.queue))
+	return s.pop(len(s.queue)), true
 }

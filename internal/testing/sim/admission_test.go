@@ -103,7 +103,7 @@ func (s *surgeState) deliver() {
 	for len(s.answered) > 0 && s.answered[0].answerAt <= s.now {
 		f, turnstile := s.answered[0], &s.turnstiles[s.answered[0].client]
 		s.answered = s.answered[1:]
-		turnstile.SetGrant(s.pool.Grant())
+		turnstile.SetGrant(s.pool.GrantOf(0))
 		turnstile.Advance(s.time())
 		turnstile.Answered(f.ticket, true)
 		second.served[f.client]++
@@ -118,7 +118,7 @@ func (s *surgeState) runClient(i, milliseconds int) {
 	turnstile := &s.turnstiles[i]
 	if turnstile.Waiting() > 0 { // It pings.
 		s.pool.Heard(&s.members[i])
-		turnstile.SetGrant(s.pool.Grant())
+		turnstile.SetGrant(s.pool.GrantOf(0))
 	}
 	turnstile.Advance(s.time())
 	for _, c := range turnstile.Expire() {
