@@ -48,6 +48,20 @@ Through the Go client, on three nodes and 1,017 ranges, with skewed keys, for 4 
 | A lone writer | 570 | 9.5 KB |
 | 420 puts a second | **1,340** | 32 KB |
 
+TLS was lost in the noise, in one later pair: a put took 44 µs with it and 50 without, and a get 3.6 and 4.9.
+
+## With short rounds, the saving is spent
+`881a38ae` also has several loops, short rounds, the log's sectors, the ledger and transactions. It ran in turn with 0.2.0, under the load of the first section.
+
+| | 0.2.0 | `881a38ae` |
+|---|---|---|
+| The nodes' CPU for a request, µs | 34.7, 34.9 | 35.9, 35.5 |
+| A node's garbage, MB a second | 65, 67 | 47, 45 |
+| Its allocations, thousands a second | 502, 505 | 81, 80 |
+
+**That is 1.03 of the CPU, where the target is 0.85.** The steady path alone had given 0.92. Which of the other changes spends the difference was not measured; more rounds are the likely cause.
+In one short `peak` with 4,096 callers on those 4 cores, a write took 60.5 µs, and durable Valkey's 10.9. That target is missed by far.
+
 ## What is left
 - **A light load** is the worst gap. 23% of it is the runtime's monitor, which looks every 20 µs after the loop has blocked in `epoll_wait`, and 17% the loop's waits. Each write also brings a Raft heartbeat a second later.
 - The map of sessions is 5% of `peak`. A flat table would miss the cache once in place of four times, but must grow without holding up the loop.
