@@ -36,5 +36,20 @@ Without the verdict on slow disks, `mute_node_succeeds_a_clogged_leader` failed 
 
 While a node's loops lag by 25 ms, its splits wait up to a second, and its campaigns are four times as far apart. One that is busy and late has a quarter as many transfers at a time. What each of these gains was not measured.
 
+Only a node that is grossly late or backlogged is spared replicas. In a second growth on cloud machines, still with verdicts, 3,000 moves followed the least 21,000, in bursts. The likely cause is the rule for ranges with two slow nodes.
+
+## What went
+The node's paced shedding, its urgency and its choice of heirs; the leader's `Accused`; the observers' mild verdict, with its relief time, its own CPU and its comparison of syncs; the coordinator's two judges; and the planner's wait for a node that was slow.
+That is 11 functions and 6 named durations. The new code has 11 named durations, and more lines than it replaces.
+
+## On real processes
+`bench starve` at a tenth of its rates, with 2,000 ranges, six nodes on three cores of a busy machine, and faults of 14 s. One run, in which no request failed, and no node but the victim was called slow:
+
+| Fault | Longest stall, ms | Until p99 was back, s |
+|---|---|---|
+| Stopped for 50% | 155 | 0 |
+| Stopped for 90% | 795 | 4 |
+| 5% of packets lost | 766 | 5, which is the limit |
+
 **Costs.** Mild slowness needs a planner, and a finished upgrade. A new planner starts with whole weights, and takes about 2 s to find a slow node again.
 A cluster counts as even while a node is getting its weight back, and names that node.

@@ -18,6 +18,8 @@ const (
 	burdenRanges = 100
 	// And it must be this old. The tail of time-ordered keys is a new range every so often, which soon moves on.
 	burdenAge = 30 * time.Second
+	// A change must last this long, which is more than one period of a range's meter.
+	burdenDelay = 3 * time.Second
 	// The other nodes take on no more than this part of their shares, which keeps their requests within requestTolerance.
 	mostRelief = 0.12
 )
@@ -28,23 +30,25 @@ type burden struct {
 	offSince clock.Time // Since when it has been another, or zero.
 }
 
-// reviewBurden brings n's burden up to date. One must last as long as an imbalance must for a swap, and it outlasts a split.
+// changing reports whether the node's leaders were set for a range that has since grown, cooled or left.
+func (b burden) changing() bool { return b.part > 0 && b.offSince != 0 }
+
+// reviewBurden brings n's burden up to date.
 func (n *node) reviewBurden(now clock.Time, f *fairShare, overloaded bool) (changed bool) {
 	var part float64
 	// If the other ranges have next to no requests, nothing is gained by leading fewer.
 	if _, busiest := n.busiest[requests].largest(); f.without.now >= leastRequests*rateScale && busiest > burdenRanges*f.mean {
 		part = min(busiest/float64(f.without.now), 2)
 	}
-	delay := leaderSwapDelay
 	if part < leastBurden || n.burden.part == 0 && part < 3*leastBurden {
-		part, delay = 0, balancingIdleTimeout
+		part = 0
 	}
 	switch b := &n.burden; {
 	case overloaded || math.Abs(part-b.part) < leastBurden:
 		b.offSince = 0
 	case b.offSince == 0:
 		b.offSince = now
-	case now.Sub(b.offSince) < delay:
+	case now.Sub(b.offSince) < burdenDelay:
 	case part > 0 && !slices.ContainsFunc(n.ranges, func(ri *rangeInfo) bool { return n.isBusiest(ri) && now.Sub(ri.born) >= burdenAge }):
 		b.offSince = now
 	default:

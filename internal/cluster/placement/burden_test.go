@@ -17,7 +17,7 @@ func TestTheLeaderOfAHotRangeLeadsLessElse(t *testing.T) {
 	hot.WritesPerS = hotWrites
 	m.report(hot)
 	leader := hot.Leader
-	m.run(leaderSwapDelay - time.Second)
+	m.run(burdenDelay - time.Second)
 	if m.transfers > 0 {
 		t.Errorf("%d leaderships have moved for heat that may not last", m.transfers)
 	}

@@ -77,7 +77,7 @@ type node struct {
 	delay    time.Duration   // What most peers find, or zero if too few have measured it.
 
 	lost         float64 // Of its weight.
-	late         bool
+	sick         bool
 	lateFor      time.Duration // How much longer it has been late than prompt, up to longLate.
 	outlierSince clock.Time
 	steppedAt    clock.Time // When its weight last changed.
@@ -86,10 +86,10 @@ type node struct {
 	rising       bool // The last change of its weight was a rise.
 }
 
-// Of returns a node's weight, from 0 to 1, and whether it is late at this moment.
-func (w *Weights) Of(id ranges.NodeID) (weight float64, late bool) {
+// Of returns a node's weight, from 0 to 1, and whether it is grossly late or backlogged at this moment.
+func (w *Weights) Of(id ranges.NodeID) (weight float64, sick bool) {
 	if n := w.nodes[id]; n != nil {
-		return 1 - n.lost, n.late
+		return 1 - n.lost, n.sick
 	}
 	return 1, false
 }
@@ -124,6 +124,7 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 		w.overloadAt = now
 	}
 	allowed := max(len(nodes)/20, 1)
+	kept := allowed // How many more nodes mild lateness may keep from getting their weight back.
 	for _, n := range nodes {
 		if n.lost > 0 {
 			allowed--
@@ -131,6 +132,9 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 	}
 	for _, n := range nodes {
 		was, f := n.lost, n.compare()
+		if n.lost > 0 && f.late && !f.gross {
+			f.late, f.outlier, kept = kept > 0, f.outlier && kept > 0, kept-1
+		}
 		f.room = haveRoom(n.peers) && !w.Overloaded(now)
 		f.allowed = n.lost > 0 || allowed > 0
 		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath))
@@ -234,8 +238,8 @@ func (n *node) why(f finding) string {
 }
 
 func (n *node) weigh(now clock.Time, elapsed time.Duration, f finding) {
-	n.late = f.late || f.backlogged
-	if n.late {
+	n.sick = f.gross || f.backlogged
+	if n.sick || f.late {
 		n.lateAt, n.lateFor = now, min(n.lateFor+elapsed, longLate)
 	} else {
 		n.lateFor = max(n.lateFor-elapsed, 0)

@@ -87,6 +87,17 @@ func TestOneOfSeveralLateNodesLosesItsWeightSlowly(t *testing.T) {
 	want(t, "in the end", m.run(10*time.Minute), 1, 1, 1, 0, 1)
 }
 
+func TestAfterBacklogsOnlyOneMildlyLateNodeStaysWithoutWeight(t *testing.T) {
+	m := newMesh(4, 4, 4, 12, 12, 4)
+	m.behind = []ranges.NodeID{4, 5}
+	want(t, "with two backlogs", m.run(time.Second), 1, 1, 1, 0, 0, 1)
+	m.behind = nil
+	want(t, "afterwards", m.run(time.Minute), 1, 1, 1, 0, 1, 1)
+	if _, sick := m.Of(4); sick {
+		t.Error("mild lateness would move replicas")
+	}
+}
+
 func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
 	m := newMesh(4, 4, 4, 4, 150)
 	m.run(2 * time.Second)
