@@ -30,7 +30,7 @@ Nodes only measure. Each reports, for each peer, the median of five windows' lon
 | Only a range as busy as 100 others counts | Any with 30% of a share | In the planner's model, clusters of 200 or 300 unlike ranges then never came to rest |
 | That goes by requests | By the loops' busy share | That would also follow processors' speeds, and "even" asks for requests within 20% of the mean |
 
-A transfer from a node without weight is an *eviction*. It does not wait for the successor's cache, and if it fails the leader makes way, as an accused leader's did.
+Heirs with cold caches were the next to fall on those machines, so a mildly late node's successors first cache the range. A transfer from a grossly late one is an *eviction*. It does not wait for the successor's cache, and if it fails the leader makes way, as an accused leader's did.
 
 Without the verdict on slow disks, `mute_node_succeeds_a_clogged_leader` failed in 4 draws of 30: an incoming voter stood while a candidate still waited for its sync. It now waits one turn more, and none of 30 fails.
 

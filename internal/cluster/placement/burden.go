@@ -33,7 +33,7 @@ type burden struct {
 // changing reports whether the node's leaders were set for a range that has since grown, cooled or left.
 func (b burden) changing() bool { return b.part > 0 && b.offSince != 0 }
 
-// reviewBurden brings n's burden up to date.
+// reviewBurden brings n's burden up to date. In an overload a range may only seem to cool, since it serves less than it is sent.
 func (n *node) reviewBurden(now clock.Time, f *fairShare, overloaded bool) (changed bool) {
 	var part float64
 	// If the other ranges have next to no requests, nothing is gained by leading fewer.
@@ -44,7 +44,7 @@ func (n *node) reviewBurden(now clock.Time, f *fairShare, overloaded bool) (chan
 		part = 0
 	}
 	switch b := &n.burden; {
-	case overloaded || math.Abs(part-b.part) < leastBurden:
+	case overloaded && part < b.part || math.Abs(part-b.part) < leastBurden:
 		b.offSince = 0
 	case b.offSince == 0:
 		b.offSince = now

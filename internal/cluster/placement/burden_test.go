@@ -41,3 +41,27 @@ func TestTheLeaderOfAHotRangeLeadsLessElse(t *testing.T) {
 	m.settle(time.Minute)
 	m.wantEven()
 }
+
+func TestInAnOverloadAHotLeaderGivesOnlyToNodesWithRoom(t *testing.T) {
+	m := even(t, 6, 3000, 1<<20)
+	m.SetOverloaded(true)
+	hot := m.ranges[7]
+	roomy := hot.Desc.Replicas[0].Node
+	if roomy == hot.Leader {
+		roomy = hot.Desc.Replicas[1].Node
+	}
+	for _, n := range m.nodes {
+		m.set(n.ID, func(n *Node) { n.Strained = n.ID != roomy })
+	}
+	hot.WritesPerS = 20_000
+	m.report(hot)
+	m.run(10 * time.Second)
+	for _, o := range m.history {
+		if o.From != hot.Leader || o.To != roomy {
+			t.Fatalf("%v, although only %v has room", o, roomy)
+		}
+	}
+	if m.transfers < 50 {
+		t.Errorf("only %d leaderships have moved", m.transfers)
+	}
+}

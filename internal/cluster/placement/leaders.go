@@ -73,7 +73,8 @@ func (p *Planner) balanceLeaders() {
 // transferHelps reports whether to is below its share, and a leader of from's would
 // bring the two closer.
 func (p *Planner) transferHelps(from, to *node) bool {
-	if p.overloaded && float64(to.planned.leaders) >= to.leaderShare*overloadedShare {
+	unburdens := from.burden.part > 0 && !to.Strained
+	if p.overloaded && !unburdens && float64(to.planned.leaders) >= to.leaderShare*overloadedShare {
 		return false
 	}
 	far := func(n *node) bool { return beyond(n.leaderSurplus(), n.leaderShare, trigger) }

@@ -104,11 +104,11 @@ func (w *Weights) Delay(id ranges.NodeID) time.Duration {
 
 // Strained reports whether a node has no room for more work.
 func (w *Weights) Strained(id ranges.NodeID) bool {
-	return w.nodes[id] != nil && w.nodes[id].strained()
+	return w.nodes[id] != nil && w.nodes[id].strained(fullDelay)
 }
 
-func (n *node) strained() bool {
-	return n.Busy > mostBusy && (n.delay > fullDelay || n.MedianWrite > fullWrite)
+func (n *node) strained(delay time.Duration) bool {
+	return n.Busy > mostBusy && (n.delay > delay || n.MedianWrite > fullWrite)
 }
 
 // Overloaded reports whether most nodes have lately had no room.
@@ -120,7 +120,7 @@ func within(since, now clock.Time, d time.Duration) bool { return since != 0 && 
 func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 	nodes, elapsed := w.measure(reports), min(now.Sub(cmp.Or(w.reviewedAt, now)), time.Second)
 	w.reviewedAt = now
-	if !haveRoom(nodes) {
+	if !haveRoom(nodes, 2*fullDelay) { // That stops balancing, and so takes more than it does to lower no weight.
 		w.overloadAt = now
 	}
 	allowed := max(len(nodes)/20, 1)
@@ -135,7 +135,7 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 		if n.lost > 0 && f.late && !f.gross {
 			f.late, f.outlier, kept = kept > 0, f.outlier && kept > 0, kept-1
 		}
-		f.room = haveRoom(n.peers) && !w.Overloaded(now)
+		f.room = haveRoom(n.peers, fullDelay) && !w.Overloaded(now)
 		f.allowed = n.lost > 0 || allowed > 0
 		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath))
 		n.weigh(now, elapsed, f)
@@ -184,11 +184,11 @@ func (w *Weights) measure(reports []Node) []*node {
 }
 
 // haveRoom reports whether the nodes that could do more hold at least half of the replicas.
-func haveRoom(nodes []*node) bool {
+func haveRoom(nodes []*node, delay time.Duration) bool {
 	all, full := 0, 0
 	for _, n := range nodes {
 		all += n.Replicas
-		if n.strained() {
+		if n.strained(delay) {
 			full += n.Replicas
 		}
 	}
