@@ -42,9 +42,10 @@
 // # Overload
 //
 // Each node limits how many operations a Client may have in flight there, and lowers
-// the limit when it falls behind. An operation beyond the limit waits, unsent,
-// in the Client. It fails with [ErrOverloaded] and [ErrNotApplied] after a second
-// of that, sooner while others are failing so, or at once if 65,536 others already wait for the same node.
+// the limit when it falls behind. Reads and writes have limits of their own. An operation beyond the limit
+// waits, unsent, in the Client. A backlog that shrinks is worked off in order, for up to about 4 seconds.
+// Otherwise the operation fails with [ErrOverloaded] and [ErrNotApplied] after a second, sooner while
+// others are failing so, or at once if 65,536 of its kind already wait for the same node.
 package client
 
 import (

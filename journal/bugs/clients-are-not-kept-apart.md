@@ -10,6 +10,8 @@ Status: open.
 
 **Fix, in part.** Among a credential's idle connections, those of the host that has the most are now closed first. That costs a count for each host. A host with a large pool in use can so lose a connection between two requests, while smaller hosts keep idler ones.
 
+[The ledger](../decisions/ledger.md) divides credit and room by credential, so a flood of requests on many connections gets one share of a node. Handshakes are not divided so.
+
 **What is left.** Two clients with one credential on one host look the same to a node: it has nothing more to count by. A hog that has a request open on every one of its connections still makes an idle one go first.
 Shares of the CPU and a listener for peers would be new features, the second with a port of its own, and were not tried.
 

@@ -1,9 +1,5 @@
 # Writers of large values starved a client with small ones
 
-Status: open.
-
-**Still open in part.**
-
 **How it showed.** Beside 100 clients that wrote values of 1 MiB, an independent check's light client got no write into some range for all 13 s of the overload.
 
 **Cause.** A call may be sent with any credit at all. So each large writer had fifty times its share in flight, while the light client was held to the share itself, which was one write.
@@ -13,7 +9,7 @@ Status: open.
 **Cost.** Up to half as much again may be in flight during such an overload. Clients also wait less long before they take a node for silent, since that goes by the share.
 An independent check could not tell any harm from the noise, with 300 or 800 large writers or with 2,000 small ones beside 300.
 
-**What is left.** With nodes and clients all on three cores, that check saw one range take no write for 6.4 s in `overload-large-values`.
+**What was left.** With nodes and clients all on three cores, that check saw one range take no write for 6.4 s in `overload-large-values`.
 A later check saw 5.9 s in one of six runs on otherwise idle cores, 1.4 to 4.6 s in the others, and 12.5 s beside other clusters. No call failed 3 s after the overload.
 **Traced.** The nodes' loops were waiting for Go's collector: 4.1 s of 6 in one trace. Connections, the log's buffer and copies of values nearly filled Go's 160 MiB of a node's 512, so it collected up to 27 times a second, while the caches' part lay half unused.
 Ranges then lost their leaders. Besides, the pool learned of a large writer only from its second frame. And 800 writers pass the limit on connections, so thousands were closed and dialed again.
@@ -24,9 +20,11 @@ With 800 writers, gaps fell from 8.3 s in two runs to 3.4 to 3.7 s in three, and
 Reading only four large frames at a time, and holding refusals back for longer or of more kinds, gave 2.0 to 5.0 s with the loan, in one or two runs each. That was too little to keep them, since they delay pings and refusals. Doing without the second connection did not help.
 With 300 large writers, a few to 200 writes ran into their deadline of 10 s and ended as unknown. Some did so without this fix too.
 
-**Test.** `TestSmallCallsGetAShareLikeLargeOnes`, `TestACrowdedHeapBorrowsOnlyWhatIsUnused`, `TestAConnectionsFirstLargeCallRaisesTheOthersShare`, and `overload-large-values` of `tools/check`.
-`TestLargeWritersLeaveEveryRangeToALightClient` is expected to fail. On four cores its 800 writers left gaps of 8 to 9 s in three runs of three; 300 left 2.0 and 4.4 s, and 100 at most 2.7 s.
-That depends on the machine's speed, so a pass on many cores proves nothing. `.ci/run` runs it, and [fails only if something crashes](../measurements/test-changes.md#the-test-of-a-starved-light-client-runs-in-ci).
+**Third fix.** [The ledger](../decisions/ledger.md) has a large write book its room before it is sent, so nodes read no value that they will refuse. Large writes have credit of their own, and the first fix is deleted.
+Go clients of 0.2.0 cannot book, so hundreds of those can still do this.
+
+**Test.** `TestACrowdedHeapBorrowsOnlyWhatIsUnused`, and `overload-large-values` of `tools/check`.
+`TestLargeWritersLeaveEveryRangeToALightClient` is a plain test. Before the third fix, on four cores, its 800 writers left gaps of 8 to 9 s in three runs of three; 300 left 2.0 and 4.4 s, and 100 at most 2.7 s.
 
 **Independent test** of the second fix, in turns with a build without it, on four busy cores. The gaps were 3.6, 3.8, 4.2, 6.4 and 8.1 s with it, and 6.3 to 8.6 s in five runs without. Nodes of 512 MiB held up to 352 MiB, against 274.
 But at 256 MiB, with 192 large writers in pulses while others filled the caches, [one node once reached 327 MiB](starved-small-node-passes-its-memory.md). So the tester made the loan stop at three quarters of `--memory`, where it had stopped at seven eighths.

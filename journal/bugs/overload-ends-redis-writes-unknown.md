@@ -14,6 +14,7 @@ A `GETDEL` that ends so [may have removed its value](getdel-in-doubt-loses-its-v
 [Large writes no longer outrun a follower](large-writes-outrun-a-follower.md), and `overload-large-values` of `tools/check`, which had failed every run, then passed five of five.
 [A `GETDEL` takes credit for its value](getdels-take-no-credit-for-their-values.md), unless those before it were short. A starved node's rounds can still take half a second.
 These did not end it: [more patience with a late node](late-node-gets-each-write-many-times.md); taking only 512 KiB of clients' large calls in each round, which made it worse; and 100 MiB more for the heap. Refusing writes by the length of the node's own rounds was not tried.
+With [the ledger](../decisions/ledger.md), large `SET`s wait unsent for their room. Pipelines of `EXPIRE` on such values still ended 601 of 29,000 as `UNKNOWN`, in one run.
 No bound on the queue can rule it out,
 since the node may slow down after the write has left. A longer time for the command would, but common clients give up after 3 s.
 

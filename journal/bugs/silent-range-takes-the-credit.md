@@ -17,7 +17,7 @@ With the first two, under the same load, 2 of 12 runs had refused about 20 of 16
 All of that rested on timers: calls still waited for 200 ms or more, and on a crowded machine under the race detector the test of it failed. With some thousand ranges waiting for snapshots, a client got 3% of its writes through.
 
 **Fix.** Nothing finds out that a range is silent. Each range owns what its own answers have earned, an equal part of the connection's portion, and, unless the node is congested, one small call. Beyond that it only borrows.
-The exemption, the scouts and the generations of overdue calls are deleted.
+The exemption, the scouts and the generations of overdue calls are deleted. See [the ledger](../decisions/ledger.md).
 
 **Test.** `TestARangeThatHasJustFallenSilentHoldsUpNoCall`, which failed before, `TestARangeThatFallsSilentUnderLoadLeavesCreditToOthers`, `TestASilentRangeHoldsNoneOfAnothersCredit` and `TestARangeEarnsItsCreditBesideThousandsOfSilentOnes`.
 

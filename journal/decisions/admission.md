@@ -1,5 +1,7 @@
 # Admission control: credits
 
+[The ledger](ledger.md) keeps the credits, and supersedes most of what was added to them here.
+
 **The problem.** Overload had [six mechanisms](overload.md), each added after a collapse: a window on each connection, a brake on refusals, the
 recognition of retried puts, lobbies, lines for Redis pipelines, and a grace for a node's own refusals. None ran in the simulator. The window waited for
 a second of growing queue before it did anything, and never went below 32 calls a connection. An independent check grew a cluster out of an overload,

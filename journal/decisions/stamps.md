@@ -2,6 +2,8 @@
 
 This supersedes the age in [sessions-and-splits](sessions-and-splits.md), for clients of 0.2.0 in a cluster whose upgrade is finished.
 
+[A list of what a node leads](leads.md) saves most of the round trips that this costs.
+
 ## The problem
 A range that has forgotten a session must still refuse its writes. It knew them by their age, which the client and each node on the way measured. A machine that is frozen with its clock
 measures too little. Five fixes had machines witness each other's clocks, and left [two cases that apply twice](../bugs/stopped-clock-breaks-a-lease.md) and [one that waits in vain](../bugs/retry-waits-at-a-restarted-follower.md).

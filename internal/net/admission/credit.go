@@ -73,7 +73,7 @@ func (c *credit) review(now clock.Time, load Load) {
 func (c *credit) grants(ask func(Kind, *Pool) Grant) (gs Grants) {
 	for kind := range Kinds {
 		g := ask(kind, &c.pools[kind])
-		if size := c.pools[kind].size(); size > c.sizes[kind] {
+		if size := c.pools[kind].size() + c.pools[kind].rate; size > c.sizes[kind] {
 			g.Portion = max(g.Portion*c.sizes[kind]/size, 1)
 		}
 		gs[kind] = g

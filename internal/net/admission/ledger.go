@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -84,8 +85,8 @@ type Refusal[T any] struct {
 // NewLedger returns the Ledger of a node on which large writes may take so many bytes.
 func NewLedger[T any](largeBytes int64) *Ledger[T] {
 	l := &Ledger[T]{largeRoom: max(Cost(largeBytes/bytesPerCost), 1)}
-	l.small.grant, l.large.fixed = Grant{Portion: slack * fullPool}, true
-	l.credit.sizes = [Kinds]Cost{Reads: fullPool / 4, Writes: fullPool, LargeWrites: min(l.largeRoom, fullPool)}
+	l.large.fixed = true
+	l.credit.sizes = [Kinds]Cost{Reads: fullPool / 4, Writes: math.MaxInt32, LargeWrites: min(l.largeRoom, fullPool)}
 	l.resize()
 	return l
 }
@@ -108,9 +109,12 @@ func (l *Ledger[T]) Advance(now clock.Time, load func() Load) {
 	}
 }
 
-// resize has the room for large writes follow their pool. Credit cannot limit them, since each connection may always send one.
+// resize has the room follow the credit. That for large writes also shrinks with their pool: credit cannot
+// limit them, since each connection may always send one.
 func (l *Ledger[T]) resize() {
-	l.large.grant = Grant{Portion: min(l.largeRoom, slack*l.credit.pools[LargeWrites].size()), Congested: true}
+	small, large := &l.credit.pools[Writes], &l.credit.pools[LargeWrites]
+	l.small.grant = Grant{Portion: slack*fullPool + small.rate}
+	l.large.grant = Grant{Portion: min(l.largeRoom, slack*large.size()+large.rate), Congested: true}
 }
 
 func (l *Ledger[T]) gateOf(e *Entry) *gate[held[T]] {

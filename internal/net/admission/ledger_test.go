@@ -184,7 +184,7 @@ func TestACallIsLateSoonerWhenAllPeersAreNear(t *testing.T) {
 	for _, c := range []struct {
 		distance, took time.Duration
 		late           bool
-	}{{ms, 150 * ms, true}, {120 * ms, 150 * ms, false}, {120 * ms, 300 * ms, true}} {
+	}{{ms, 175 * ms, true}, {120 * ms, 175 * ms, false}, {120 * ms, 300 * ms, true}} {
 		d := newDesk()
 		d.load.Distance = c.distance
 		if late := d.serve(WriteCost, c.took)[Writes].Congested; late != c.late {
@@ -229,7 +229,7 @@ func TestStrayLateCallsDoNotEmptyThePool(t *testing.T) {
 	if portion := portionAfterLateCalls(3 * time.Second); portion < 8*AssumedPortion {
 		t.Errorf("a node that is all but idle grants %d", portion)
 	}
-	if portion := portionAfterLateCalls(time.Second); portion != AssumedPortion {
+	if portion := portionAfterLateCalls(time.Second); portion > AssumedPortion+WriteCost {
 		t.Errorf("a node whose rounds take a second grants %d", portion)
 	}
 }

@@ -35,7 +35,7 @@ func TestLongRoundsShrinkThePool(t *testing.T) {
 			p.Review(0, 0)
 		}
 	}
-	if got, want := p.GrantOf(0), (Grant{Portion: leastPool, Congested: true}); got != want {
+	if got, want := p.GrantOf(0), (Grant{Portion: leastPool + p.rate, Congested: true}); got != want || p.rate > 100/5 {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

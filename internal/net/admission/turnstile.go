@@ -4,7 +4,7 @@ import "github.com/drover-kv/drover/internal/base/clock"
 
 const (
 	// A queue stands once its oldest call has waited this long, unless it has made headway in as long a time.
-	standingWait = MaxWait / 5
+	standingWait = 3 * Horizon
 
 	// A queue makes headway if it shrinks by one part in headwayShare, in a standingWait. It must shrink by
 	// as many calls too, since a short one does so by chance.

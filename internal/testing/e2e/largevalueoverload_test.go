@@ -140,14 +140,10 @@ func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
 }
 
 // Beside 800 writers of large values, a light client keeps one small write open in each range. None may be silent for 5 s.
-// Whether one is depends on the machine's speed, so a pass on many cores does not show that the bug is fixed. Try it on four.
 //
 //gate:disk
 func TestLargeWritersLeaveEveryRangeToALightClient(t *testing.T) {
 	needsCores(t, 4)
-	if knownbug.ExpectOnAnyMachine(t, "large-writers-starve-a-light-client", "took no small write for", 2*time.Minute) {
-		return
-	}
 	const buckets, length = 24, 9 * time.Second
 	c := cluster{localtest.Start(t, localcluster.Options{Flags: []string{"--memory", "512MiB"}}), t}
 	c.run("set", "split-by-load", "false")
