@@ -35,7 +35,9 @@ Written by `go run ./tools/journal`.
 - [What an operator sees in an incident, and when a node is forgotten](decisions/incidents.md)
 - [Kept bugs are named points in the code](decisions/kept-bugs-as-points.md)
 - ["Even" rides out a node's lapse](decisions/lapses.md)
+- [A node tells a client all that it leads](decisions/leads.md)
 - [Pacing snapshots by a learned baseline](decisions/learned-pace.md)
+- [One ledger on each node](decisions/ledger.md)
 - [Liveness and leases without per-range traffic](decisions/liveness.md)
 - [Splitting for load only where that divides it](decisions/load-splits.md)
 - [Damage to the Raft log, and moving a large one](decisions/log-damage.md)
@@ -141,14 +143,12 @@ Written by `go run ./tools/journal`.
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
-- [A flood on many connections holds up another client's new sessions (open)](bugs/flood-takes-the-turns.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
-- [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bugs/move-never-catches-up.md)
@@ -249,6 +249,7 @@ Written by `go run ./tools/journal`.
 - [A node passed `/readyz` behind a firewall that spares open connections](bugs/firewalled-port-is-ready.md)
 - [The scrub took padding for rot that 0.1.0 had left torn](bugs/first-version-leaves-torn-padding.md)
 - [Tests that failed now and then](bugs/flaky-tests.md)
+- [A flood on many connections holds up another client's new sessions](bugs/flood-takes-the-turns.md)
 - [Two floods took a small node past its memory](bugs/floods-take-uncounted-memory.md)
 - [A follower never supported a leader that had just restarted](bugs/follower-never-supports-a-restarted-leader.md)
 - [A client with a password keeps all slots for handshakes](bugs/forged-retry-keeps-the-handshake-slots.md)
@@ -305,6 +306,7 @@ Written by `go run ./tools/journal`.
 - [Keys that `recover` left unavailable were shown nowhere](bugs/keys-without-a-range-are-not-shown.md)
 - [A report that was too large for its link was sent again for ever](bugs/large-report-is-sent-for-ever.md)
 - [A hundred writers of large values get nothing served, and exhaust a small node](bugs/large-values-collapse.md)
+- [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
 - [Large writes outran a follower, and small ones ended as `UNKNOWN` behind them](bugs/large-writes-outrun-a-follower.md)
 - [One bad byte after a power cut loses a confirmed write](bugs/last-batch-rots.md)
 - [The simulator took a late answer for a late write](bugs/late-answer-passes-for-a-late-write.md)
