@@ -31,7 +31,7 @@ func (c *Coordinator) noteSplit(now clock.Time, d *ranges.Descriptor) {
 
 // gaps returns the keys that a recovery has left without a range.
 func (c *Coordinator) gaps(now clock.Time) ranges.Spans {
-	if c.memberList.Bar.Recovery == 0 || c.planner.Summary().Complete {
+	if c.memberList.Bar.Recovery == 0 || c.planner.Complete() {
 		return nil
 	}
 	for _, m := range c.memberList.Members {

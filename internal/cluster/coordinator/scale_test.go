@@ -83,3 +83,40 @@ func BenchmarkNewPlannerOfAThousandNodes(b *testing.B) {
 		}
 	}
 }
+
+func TestANewPlannerTakesSurveysInTurnsAndMovesMeanwhile(t *testing.T) {
+	const nodes, count = 30, 3000
+	encoded, all := surveys(nodes, count)
+	list := membership.Alone(7, membership.Member{ID: 1, Token: 1})
+	for id := 2; id <= nodes+10; id++ { // The last ten have just joined.
+		list.Register(membership.Token(id), membership.Contact{Addr: fmt.Sprint(id)})
+	}
+	r := &rig{t: t, now: clock.Time(time.Hour), stored: map[string][]byte{}}
+	var err error
+	r.Coordinator, err = Start(t.Context(), Config{Self: 1, Env: env{r}, RangeMap: all, History: new(History), Log: slog.New(slog.DiscardHandler), MemberList: list})
+	r.must(err)
+	told, firstMove := map[int]report.Tenure{}, time.Duration(0)
+	for second := 1; !r.warm; second++ {
+		r.now = r.now.Add(report.Interval)
+		before := len(told)
+		for i := range nodes + 10 {
+			in := report.Report{Node: ranges.NodeID(i + 1), Run: 1, RangeMap: rangemap.SystemOnly()}
+			if told[i] != 0 && i < nodes {
+				in.Read(codec.NewReader(encoded[i]))
+			}
+			in.Surveyed, in.Counts.Replicas = told[i], surveyReplicas/3+1
+			if tenure := r.Report(in).Tenure; tenure != 0 {
+				told[i] = tenure
+			}
+		}
+		if len(told)-before > 3 || second > 20 {
+			t.Fatalf("%d nodes were asked for their surveys in second %d", len(told)-before, second)
+		}
+		if len(r.Plan()) > 0 && firstMove == 0 {
+			firstMove = time.Duration(second) * time.Second
+		}
+	}
+	if len(told) != nodes+10 || firstMove == 0 || firstMove > suspectAfter+report.Interval {
+		t.Errorf("the planner was warm after asking %d nodes, and ordered its first move after %v", len(told), firstMove)
+	}
+}

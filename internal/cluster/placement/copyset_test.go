@@ -99,3 +99,40 @@ func TestAnOperatorsMoveIsNotUndoneAsAStray(t *testing.T) {
 		}
 	}
 }
+
+func (m *model) wantFewPeers(when string) {
+	m.Helper()
+	peers := m.peerCounts()
+	m.Logf("%s: %d moves; peers: least %d, median %d, most %d", when, m.moves, peers[0], peers[len(peers)/2], peers[len(peers)-1])
+	if peers[len(peers)/2] > 12 {
+		m.Error("the median node has over 12 peers")
+	}
+}
+
+func TestFewPeersSurviveSwapsForBytes(t *testing.T) {
+	for _, count := range []int{3000, 12_000} {
+		m := even(t, 48, count, 0)
+		for _, r := range m.ranges[1:] {
+			if m.rng.IntN(10) == 0 {
+				r.Bytes = 1<<20 + m.rng.Int64N(1<<18)
+				m.report(r)
+			}
+		}
+		m.wantFewPeers(fmt.Sprint("even after ", m.settle(time.Hour)))
+		m.moves = 0
+		m.join(32)
+		m.wantFewPeers(fmt.Sprint("grown after ", m.settle(time.Hour)))
+		m.wantFewMoves(32, 0.05)
+	}
+}
+
+func TestFewPeersSurviveADrain(t *testing.T) {
+	m := even(t, 60, 12_000, 1<<20)
+	for _, i := range m.rng.Perm(60)[:12] {
+		m.set(ranges.NodeID(i+1), func(n *Node) { n.Draining = true })
+	}
+	m.wantFewPeers(fmt.Sprint("even after ", m.settle(time.Hour)))
+	if least := 12_000 * ranges.Copies / 5; m.moves > least+least/20 {
+		t.Errorf("%d moves would do", least)
+	}
+}

@@ -57,8 +57,8 @@ func (p *Planner) balanceLeaders() {
 				givers[i-1], givers[i] = givers[i], from
 			}
 		default:
-			// The nodes that lack leaders may hold no replica to lead, while this one has one to spare.
-			if p.transfers+p.running == 0 && from.leadersUneven() && from.surplus() > 1-slack &&
+			// The nodes that lack leaders may hold no replica to lead, while this one has one to spare. That happens only with few ranges.
+			if p.transfers+p.running == 0 && from.leadersUneven() && from.surplus() > 1-slack && tolerance*from.plainShare < 2 &&
 				!p.overloaded && !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.member() && !n.takesLeaders(p.now) }) {
 				p.sendAlongChain(from, p.where((*node).member))
 			}

@@ -114,8 +114,13 @@ func (p *Planner) upsets(ri *rangeInfo, h hop) bool {
 		replicas, bytes := n.surplus()+sign, p.bytesSurplus(n)+sign*float64(ri.Bytes)
 		return replicas*sign > 0 && beyond(replicas, n.share, trigger) || bytes*sign > 0 && math.Abs(bytes) > p.bytesAllowance(n, trigger)
 	}
-	busy := func(k kind) bool { return float64(ri.rates[k].lasting) > p.fair[k].of(h.to)/largeShifts }
-	return ri.swapped || worse(h.from, -1) || worse(h.to, +1) || busy(requests) || busy(writes)
+	return ri.swapped || worse(h.from, -1) || worse(h.to, +1) || ri.busyFor(h.to, &p.fair)
+}
+
+// busyFor reports whether ri has enough traffic to matter to n's share.
+func (ri *rangeInfo) busyFor(n *node, fair *[kinds]fairShare) bool {
+	busy := func(k kind) bool { return float64(ri.rates[k].lasting) > fair[k].of(n)/largeShifts }
+	return busy(requests) || busy(writes)
 }
 
 // tidy strikes n's empty copysets off the list. With prune, it also strikes off the thinnest while n has too many partners.

@@ -79,8 +79,9 @@ type node struct {
 	disk        disk
 
 	receiving, sending, reserved int64 // Bytes of its dockets that pending moves take up, and of follow-up moves to it.
-	incoming, outgoing           int   // Pending moves.
-	transfers                    int   // Pending leadership transfers, to or from it.
+	window                       window
+	incoming, outgoing           int // Pending moves.
+	transfers                    int // Pending leadership transfers, to or from it.
 
 	// A search that found nothing is not repeated before these times.
 	nextMoveSearch, nextTransferSearch, nextSwapSearch clock.Time

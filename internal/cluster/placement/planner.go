@@ -52,12 +52,14 @@ type Planner struct {
 	wasComplete bool // All ranges have been reported. Until then, totals are too partial to balance on.
 	paused      bool
 	overloaded  bool
+	manySlow    bool
 	outage      bool // Some range was unavailable when this call of Plan began.
 
 	deadAfter    time.Duration
 	inheritUntil clock.Time
 
 	sizes                             histogram // Of all user ranges, by their bytes.
+	largest                           knownLargest
 	byTraffic                         [kinds]histogram
 	fair                              [kinds]fairShare
 	rising, warmingUp                 timerList  // See demand.
@@ -104,7 +106,7 @@ func New() *Planner {
 func (p *Planner) node(id ranges.NodeID) *node {
 	n := p.byID[id]
 	if n == nil {
-		n = &node{Node: Node{ID: id, Health: Suspect}}
+		n = &node{Node: Node{ID: id, Health: Suspect}, window: window{moves: mostWindow}}
 		at, _ := slices.BinarySearchFunc(p.nodes, id, func(n *node, id ranges.NodeID) int { return cmp.Compare(n.ID, id) })
 		p.nodes, p.byID[id] = slices.Insert(p.nodes, at, n), n
 	}
@@ -155,6 +157,9 @@ func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
 	p.change(ri, func() {
 		p.learn(now, ri, r.Route)
 		if r.Desc.Generation == ri.Desc.Generation && r.Leader == ri.Leader {
+			if ri != p.system {
+				p.largest.note(ri.Bytes, r.Bytes)
+			}
 			ri.Bytes, ri.Stuck = max(r.Bytes, 0), r.Stuck
 			ri.Voters, ri.reportedBy = p.timeUnproven(ri, r.Voters), ri.leader
 			p.countUnjudged(ri)
@@ -221,7 +226,8 @@ func (p *Planner) userRanges() float64 {
 	return float64(len(p.ranges))
 }
 
-func (p *Planner) complete() bool { return p.gaps == 0 && p.userRanges() > 0 }
+// Complete reports whether the known ranges cover every key, exactly once.
+func (p *Planner) Complete() bool { return p.gaps == 0 && p.userRanges() > 0 }
 
 // SetPaused stops or resumes all moves but those that make up for a lost replica. Moves that have begun finish, and
 // leaders still leave slow and draining nodes.
@@ -236,7 +242,7 @@ func (p *Planner) SetOverloaded(overloaded bool) { p.overloaded = overloaded }
 // goes first, and so has the first claim on the dockets.
 func (p *Planner) Plan(now clock.Time) []Operation {
 	p.now, p.visits, p.ops = now, 0, nil
-	if !p.wasComplete && p.complete() {
+	if !p.wasComplete && p.Complete() {
 		p.wasComplete = true
 		// To a new planner every node is new. Only an empty one has just joined.
 		if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.member() && len(n.ranges) == 0 }) {
@@ -271,9 +277,10 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	return p.ops
 }
 
-// PlanRepairs is Plan for while some nodes have yet to be heard. It orders only the repairs for
-// which no node that is still unheard could be a much better target.
-func (p *Planner) PlanRepairs(now clock.Time) []Operation {
+// PlanEarly is Plan for while some nodes have yet to report their ranges. It orders only the repairs for
+// which no node that is still unheard could be a much better target. If all have been heard,
+// it also evens out the replicas, whose numbers need no reports, with the ranges that have been reported.
+func (p *Planner) PlanEarly(now clock.Time, allHeard bool) []Operation {
 	p.now, p.visits, p.ops = now, 0, nil
 	p.reclassify()
 	p.chooseZoneLimit()
@@ -289,6 +296,13 @@ func (p *Planner) PlanRepairs(now clock.Time) []Operation {
 			p.scheduleMove(ri, need.priority(), need.reason, h)
 		}
 	})
+	if allHeard && p.Complete() && !p.paused {
+		p.watchPending()
+		p.serve(draining, p.replace)
+		p.mendStrays()
+		p.serve(followingUp, p.scheduleFollowUp)
+		p.balanceReplicas()
+	}
 	return p.ops
 }
 

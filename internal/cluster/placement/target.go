@@ -63,6 +63,12 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, need need) (best *node)
 		// rather wait for a busy node that is below its share than move a replica twice. A range
 		// that is missing a replica would not.
 		busy := !ri.fitsDockets(h, priority)
+		strangers := 0
+		for _, m := range ri.nodes.all() {
+			if p.members > meshNodes && m != from && m.member() && !m.partners.has(n) {
+				strangers++
+			}
+		}
 		objections := [...]bool{
 			slices.Contains(ri.abandoned, n), // A repair or a drain of this range has come to nothing there.
 			ri.nodes.staked(h),
@@ -75,9 +81,10 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, need need) (best *node)
 			n.Slow,
 			busy && missing,
 			n.surplus() >= 0,
+			// In a large cluster, it would gain two peers, or one. See copyset.go.
+			strangers > 1,
+			strangers > 0,
 			busy,
-			// In a large cluster, it would gain a peer. See copyset.go.
-			p.members > meshNodes && ri.find(func(m *node) bool { return m != from && !m.partners.has(n) }) != nil,
 		}
 		cost := 0.0
 		for _, objects := range objections {

@@ -58,7 +58,7 @@ func (p *Planner) chooseZoneLimit() {
 // or an operator has crowded would raise the limit for all. It is given up only once the nodes that hold
 // replicas, or are meant to, no longer have enough zones for it.
 func (p *Planner) reviewKeptLimit() {
-	if !p.complete() || slices.ContainsFunc(p.nodes, func(n *node) bool { return n.stale > 0 }) {
+	if !p.Complete() || slices.ContainsFunc(p.nodes, func(n *node) bool { return n.stale > 0 }) {
 		return
 	}
 	// Crowding counts no replica that has yet to leave its node, so it would seem less than it is.

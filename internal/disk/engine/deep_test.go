@@ -93,3 +93,16 @@ func TestTheRowCacheLendsMemoryWhileThereAreManyKeys(t *testing.T) {
 	Must(t, db.CompactNow())
 	Eventually(t, "nearly all is taken back", func() bool { return lent.Load() <= 1<<16 })
 }
+
+func TestTheRowCacheLendsMemoryToTheHeap(t *testing.T) {
+	var lent atomic.Int64
+	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem(), MemoryBytes: 4 << 20, RowCacheBytes: 16 << 20, OnHeapLoan: lent.Store})
+	Must(t, err)
+	defer db.Close()
+	Write(db, engine.Home{Space: 1}, "key=value")
+	for _, c := range []struct{ asked, lent int64 }{{3 << 20, 3 << 20}, {1 << 40, 12 << 20}, {1 << 10, 0}} {
+		db.LendToHeap(c.asked)
+		Eventually(t, fmt.Sprint(c.lent, " bytes are lent"), func() bool { return lent.Load() == c.lent })
+		Expect(t, "the key", get(t, db, 1, "key"), ">value")
+	}
+}

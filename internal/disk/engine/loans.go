@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"sync/atomic"
+
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
 )
@@ -16,6 +18,35 @@ import (
 // block cache, which was made large enough for all loans, has the others withheld.
 type loans struct {
 	withheld []func() // Each ends one reservation in the block cache.
+
+	toHeap    int          // So many of the first stripes have each lent heapLoanBytes.
+	heapWants atomic.Int64 // How many should. Any goroutine may set it.
+}
+
+// heapLoanBytes is what Go's heap gains from one stripe of the row cache.
+func (o Options) heapLoanBytes() int64 { return o.RowCacheBytes / rowcache.Stripes * 3 / 4 }
+
+// LendToHeap has the row cache give up about so many bytes soon, in place of any earlier such loan. See Options.OnHeapLoan.
+func (db *DB) LendToHeap(bytes int64) {
+	stripes := min(bytes/max(db.opts.heapLoanBytes(), 1), rowcache.Stripes)
+	if db.loans.heapWants.Swap(stripes) != stripes {
+		db.reclaimer.due.Raise()
+	}
+}
+
+// serveHeap lends the heap what it wants of the stripes that do not lend to the block cache.
+func (l *loans) serveHeap(rows *rowcache.Cache, o Options) {
+	wanted := min(int(l.heapWants.Load()), len(l.withheld))
+	if wanted == l.toHeap {
+		return
+	}
+	for ; l.toHeap < wanted; l.toHeap++ {
+		rows.Resize(l.toHeap, o.RowCacheBytes/rowcache.Stripes/8)
+	}
+	o.OnHeapLoan(int64(wanted) * o.heapLoanBytes())
+	for ; l.toHeap > wanted; l.toHeap-- {
+		rows.Resize(l.toHeap-1, o.RowCacheBytes)
+	}
 }
 
 // loanBytes is what the block cache gains from one stripe of the row cache. The stripe gives up
@@ -36,13 +67,15 @@ func (o Options) loansWanted(keyBytes, liveBytes int64) int {
 // than is wanted, so that a store at the boundary does not empty a stripe again and again.
 func (db *DB) divideMemory(keyBytes int64) {
 	l, o := &db.loans, db.opts
+	l.serveHeap(db.rows, o)
 	keeping := len(l.withheld)
+	spare := keeping - int(l.heapWants.Load()) // The heap comes first, since it cannot do with less.
 	switch lending, wanted := rowcache.Stripes-keeping, o.loansWanted(keyBytes, db.Health().LiveBytes); {
-	case lending < wanted:
+	case lending < wanted && spare > 0:
 		db.rows.Resize(keeping-1, o.RowCacheBytes/rowcache.Stripes-o.loanBytes()*4/3)
 		l.withheld[keeping-1]()
 		l.withheld = l.withheld[:keeping-1]
-	case lending > wanted+1:
+	case lending > wanted+1 || spare < 0:
 		l.withheld = append(l.withheld, db.cache.Reserve(int(o.loanBytes())))
 		db.rows.Resize(keeping, o.RowCacheBytes)
 	default:

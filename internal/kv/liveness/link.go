@@ -24,7 +24,9 @@ const (
 
 // A link is what this node knows of the queues that Raft's messages wait in, on their way to a peer and back.
 type link struct {
-	taken atomic.Uint64 // See Took.
+	taken    atomic.Uint64 // See Took.
+	used     atomic.Bool   // One of Raft's messages has come since the last probe left,
+	probedAt clock.Time    // which was then.
 
 	probe clock.Time    // When the latest probe left that has been answered.
 	trip  time.Duration // What an acknowledgement would have taken then.
@@ -37,10 +39,19 @@ type link struct {
 }
 
 // Took notes that a probe or one of Raft's messages has come from a peer. Any goroutine may call it.
-func (t *Tracker) Took(from ranges.NodeID) {
+func (t *Tracker) Took(from ranges.NodeID, raft bool) {
 	if p := (*t.peers.Load())[from]; p != nil {
 		p.link.taken.Add(1)
+		if raft {
+			p.link.used.Store(true)
+		}
 	}
+}
+
+// unused reports whether p is well, and nothing has waited for it since its last probe. One probe an interval is then enough.
+// Otherwise every write would cost a probe of every peer, which in a large, quiet cluster is most of all the work.
+func (p *Peer) unused(now clock.Time) bool {
+	return !p.link.used.Load() && now.Sub(p.link.probedAt) < Interval && !p.delays.Owed() && !p.Slow()
 }
 
 // answeredProbe takes the answer to a probe. One that a later probe has overtaken tells of a queue that is gone.

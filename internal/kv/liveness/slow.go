@@ -19,6 +19,9 @@ import (
 // Shunning costs the peer nothing until its support has run out. So it begins on suspicion, and the
 // support runs out while the node makes sure. The peer is told only then, since it reacts at once.
 
+// A node with no more peers than this probes all alike, since it needs each to compare the others with.
+const fewPeers = 4
+
 // Probe sends a probe to each peer if one is due, and returns when to call it next. logged
 // is how far this node's log is durable. Probes follow writes, here or on a peer, so an idle
 // cluster sends none. But they keep their own time, as a peer that has just written is awake.
@@ -33,8 +36,13 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 	t.probedLog, t.reprobe, t.probeAt = logged, false, 0
 	probe := &wire.Probe{Sent: now}
 	for _, p := range t.order {
+		if len(t.subjects) > fewPeers && p.unused(now) {
+			continue
+		}
 		if p.shared > 0 && p.HeardLately(now) && (mutant.On("probes-overload-a-peer") || !p.delays.SkipProbe(now)) {
 			p.delays.Probed(now)
+			p.link.used.Store(false)
+			p.link.probedAt = now
 			send(p.Node, probe)
 		}
 	}
