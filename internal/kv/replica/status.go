@@ -17,6 +17,11 @@ func (r *Replica) Status() Status {
 	return Status{ID: r.Self, Desc: r.State.Desc, Term: r.Term, Commit: r.Commit, Applied: r.State.Applied, Hold: r.hold, InDoubt: r.doubt.Active()}
 }
 
+// Behind reports whether the replica has no leader, or has yet to apply what that has said to have committed.
+func (r *Replica) Behind() bool {
+	return r.life == alive && !r.lead.serves() && (!r.support.active() || r.State.Applied < r.leaderCommit)
+}
+
 // Report returns what the replica knows of its range. Only a leader knows rates.
 func (r *Replica) Report() ranges.Report {
 	report := ranges.Report{Route: r.Route(), Bytes: r.State.Size.Credible()}

@@ -66,7 +66,7 @@ func (inc *incarnation) readyz() error {
 	if d := inc.doubt.Load(); d != nil && !d.stuck {
 		return errInDoubt
 	}
-	return nil
+	return inc.catchingUp()
 }
 
 // awaitsFounders reports whether this node has a replica of a first range that has yet to get its voters.

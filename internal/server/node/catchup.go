@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// A rolling restart stops the next node as soon as the last is ready. So a node is not ready until it has caught up, and
+// in case nobody asks, one that stops waits for those that have not. See journal/decisions/catching-up.md.
+
+// neededWait is how long after it was told to stop a node stays for ranges that need it. Kubernetes kills it after 30 s.
+const neededWait = 20 * time.Second
+
+// watchCatchUp clears incarnation.behind once the store has caught up, or has stopped getting any closer. Its
+// other ranges need it to be ready, even if some have no leader, no sound copy, or no room on its disk.
+func (h *storeHost) watchCatchUp(ctx context.Context) {
+	type progress struct {
+		store.Arrears
+		received int64
+	}
+	defer h.behind.Store(0)
+	var catchUp store.CatchUp
+	var last progress
+	began := time.Now()
+	for movedAt := began; clock.Sleep(ctx, min(resignPoll+time.Since(began)/8, lookInterval)); {
+		arrears, answered := ask(h, health.Limit, catchUp.Look)
+		if !answered {
+			continue
+		} else if arrears.Ranges == 0 {
+			return
+		}
+		h.behind.Store(int64(arrears.Ranges))
+		if now := (progress{arrears, h.snapshots.Stats().BytesReceived}); now != last {
+			last, movedAt = now, time.Now()
+		} else if time.Since(movedAt) > health.Limit {
+			h.cfg.Log.Warn("some ranges are not catching up, and /readyz does not wait for them; see `drover status`", "ranges", arrears.Ranges)
+			return
+		}
+	}
+}
+
+func (inc *incarnation) catchingUp() error {
+	if n := inc.behind.Load(); n > 0 {
+		return fmt.Errorf("this node is catching up after its start; ranges that it is behind in: %d", n)
+	}
+	return nil
+}
+
+// leave transfers the node's leaderships, and then stays as a follower while some range needs it.
+func (h *storeHost) leave() {
+	began := time.Now()
+	leave, _ := ask(h, health.Limit, store.BeginLeave)
+	h.transferLeaderships()
+	for told := false; ; {
+		needed, _ := ask(h, answerWait, leave.Needed)
+		if needed == 0 || !clock.Sleep(h.failed, 5*resignPoll) {
+			return
+		}
+		if time.Since(began) > neededWait {
+			h.cfg.Log.Warn("stopping although some ranges have another voter that has not caught up", "ranges", needed)
+			return
+		}
+		if !told && time.Since(began) > health.Limit {
+			told = true
+			h.cfg.Log.Warn("waiting to stop, since some ranges have another voter that is catching up", "ranges", needed, "limit", neededWait)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+)
+
+// leaveBehind kills a follower, and writes more than the log keeps. Its snapshot of 32 MiB will take 8 s.
+func (c cluster) leaveBehind() *localcluster.Node {
+	c.run("set", "log-retention", "1MiB")
+	c.run("set", "split-by-load", "false")
+	c.run("set", "move-rate", "4MiB")
+	away := c.others(c.leaderOf(""))[0]
+	away.Kill()
+	db, value := c.dial(c.others(away)...), make([]byte, 1<<20)
+	for i := range 256 {
+		check(c.t, db.Put(testContext(c.t), []byte(key(i%32)), value))
+	}
+	return away
+}
+
+// awaitCatchingUp fails if the node is ready first.
+func awaitCatchingUp(t *testing.T, n *localcluster.Node) {
+	eventually(t, func() error {
+		resp, err := n.Get(testContext(t), "/readyz")
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		body, _ := io.ReadAll(resp.Body)
+		if resp.StatusCode == http.StatusOK {
+			t.Fatal("the node is ready before it has its snapshot")
+		}
+		if !strings.Contains(string(body), "catching up") || metric(t, n, "drover_snapshot_received_bytes_total") < 1<<20 {
+			return fmt.Errorf("no snapshot is arriving, and /readyz says: %s", body)
+		}
+		return nil
+	})
+}
+
+//gate:disk
+func TestARollingRestartWaitsForTheNodeThatCatchesUp(t *testing.T) {
+	needsCores(t, 2)
+	for name, wait := range map[string]func(context.Context, cluster, *localcluster.Node) error{
+		"by /readyz": func(ctx context.Context, _ cluster, away *localcluster.Node) error { return away.WaitReady(ctx) },
+		"by the next stop": func(ctx context.Context, c cluster, away *localcluster.Node) error {
+			return c.others(away)[0].Stop(ctx)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, localcluster.Options{Flags: []string{"--memory", "128MiB"}})
+			away := c.leaveBehind()
+			check(t, away.Start())
+			awaitCatchingUp(t, away)
+			check(t, wait(testContext(t), c, away))
+			if got := metric(t, away, "drover_snapshot_received_bytes_total"); got < 32<<20 {
+				t.Errorf("the wait has ended when only %.0f bytes of the snapshot have arrived", got)
+			}
+		})
+	}
+}
