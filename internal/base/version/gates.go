@@ -34,6 +34,9 @@ const (
 	// ListedLeads has a client ask a node for its wire.Leads, if the node's program is of this version.
 	ListedLeads = V0_3
 
+	// LogOnlyVoter is wire.KindSkip, by which a voter comes to acknowledge entries without data, and wire.KindTail.
+	LogOnlyVoter = V0_3
+
 	// ControlStreams is HTTP/2 on the control lane, between any two nodes whose programs are of this version.
 	ControlStreams = V0_3
 
@@ -49,6 +52,5 @@ const (
 	LinkCredit   = V0_3 // Followers tell leaders how much they may send.
 	RangeLoops   = V0_3 // A descriptor names the loop that runs its range.
 	FiveReplicas = V0_3 // A descriptor names its number of voters.
-	LogOnlyVoter = V0_3 // A descriptor names the voter that has only a log.
 	TypedValues  = V0_3 // A stored value's header may have a type.
 )

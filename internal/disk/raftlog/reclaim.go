@@ -85,6 +85,9 @@ func (l *Log) Reclaim(allow Truncator) Reclaimed {
 	return Reclaimed{}
 }
 
+// LimitBytes returns the size beyond which the log keeps nothing for the sake of other replicas.
+func (l *Log) LimitBytes() int64 { return l.limitBytes() }
+
 func (l *Log) limitBytes() int64 { return max(l.opts.LimitBytes, 2*l.opts.RetentionBytes) }
 func (l *Log) pieceBytes() int64 { return l.opts.SegmentBytes / relocatedShare }
 

@@ -14,12 +14,13 @@ const (
 	DidSplit
 	Installed
 	Removed
-	Zombie // A removed replica, on node From, was heard and told so.
-	Proved // A voter that was Unproven to this leader is now OK.
+	Zombie  // A removed replica, on node From, was heard and told so.
+	Proved  // A voter that was Unproven to this leader is now OK.
+	Skipped // A voter has given up its log for one that its data does not reach. See package logonly.
 )
 
 func (k EventKind) String() string {
-	return [...]string{"elected", "stepped-down", "stepped", "move-done", "move-abandoned", "split", "installed", "removed", "zombie", "proved"}[k]
+	return [...]string{"elected", "stepped-down", "stepped", "move-done", "move-abandoned", "split", "installed", "removed", "zombie", "proved", "skipped"}[k]
 }
 
 // An Event is something that happened to a replica, for logs, metrics and checks.

@@ -39,15 +39,22 @@ func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wi
 	}
 	f.Since = r.env.Now()
 	f.Applied, f.Hold, f.Warm, f.Absent = extra.Applied, extra.Hold, extra.Warm, false
+	f.LogOnly = extra.Applied == 0
 	switch index := ranges.Index(m.GetIndex()); {
 	case m.GetType() == raftpb.MsgHeartbeatResp:
 		f.Probing = f.Match < r.lead.Last
 	case !m.GetReject():
 		f.Match = max(f.Match, index)
+		if !f.LogOnly {
+			r.copies.HeardFollower(&r.Own, id, index)
+		}
 	case index <= r.Log.Truncated() && index > f.Match:
 		r.sender().Offer(id)
 	default:
 		f.Probing = true
+	}
+	if f.LogOnly && !r.offers.UnderWay(id) {
+		r.sender().Offer(id)
 	}
 	if extra.Epoch > f.Epoch {
 		f.Epoch = extra.Epoch
@@ -109,7 +116,7 @@ func (r *Replica) sendRaftHeartbeat(f *view.Follower) {
 
 // reassure sends a Raft heartbeat to a follower that is not sure that it has a leader.
 func (r *Replica) reassure(id ranges.ReplicaID) {
-	if f := r.lead.Follower(id); f != nil {
+	if f := r.lead.follower(id); f != nil {
 		r.sendRaftHeartbeat(f)
 	}
 }

@@ -112,6 +112,13 @@ type openings struct {
 	unsaved bool
 }
 
+// Outline returns a state that has no data and no home, but stands where one does that has applied an entry by a term.
+func Outline(desc *ranges.Descriptor, applied Position, term ranges.Term, all Openings) *State {
+	s := New(0, desc)
+	s.Home, s.Applied, s.AppliedTerm, s.Term, s.openings.all = engine.Home{}, applied.Index, applied.Term, term, all
+	return s
+}
+
 // Openings returns a copy of those of the applied entries.
 func (s *State) Openings() Openings { return slices.Clone(s.openings.all) }
 

@@ -50,6 +50,9 @@ func (s *Store) DoubtedVoters() (all []DoubtedVoter) {
 func (s *Store) Trust() {
 	s.node.Doubted = false
 	s.each((*replica.Replica).Trust)
+	for _, r := range s.waiting.voters {
+		r.Trust()
+	}
 }
 
 // tellLogEnd answers for a replica that has no data here, and perhaps no log yet. One that has been removed says nothing.

@@ -21,11 +21,10 @@ const askEvery = 500 * time.Millisecond
 // damage leaves of a replica, and for a moment also what a crash leaves of one whose
 // split was not yet durable.
 //
-// It runs no Raft, so it neither votes, leads, serves nor acknowledges. Its log keeps
+// It neither leads nor serves, and votes and acknowledges only if its range needs that: see logonly.go. Its log keeps
 // its ID, term, vote and entries, so it has forgotten no vote or acknowledgement. It asks the other
 // replicas for a snapshot, which any of them may send, and from there it goes on as
-// after a crash. Only Open creates one, so none has a lease support to carry over.
-// See journal/decisions/waiting-replicas.md.
+// after a crash. See journal/decisions/waiting-replicas.md.
 //
 // Invariant: a range has a waitingReplica exactly when its log belongs to a replica that
 // is neither removed, set aside nor in Store.replicas. Store.CheckInvariants checks it.
@@ -36,12 +35,15 @@ type waitingReplica struct {
 	// stale is data that the log cannot bring up to date. It may be the last that is
 	// left of the range, so it stays on the disk until the wait ends.
 	stale *statemachine.State
+
+	voter *replica.Replica // Nil unless it runs Raft.
 }
 
 // waitingReplicas are all of a store's, and what decides when they may ask.
 type waitingReplicas struct {
 	byRange map[ranges.RangeID]*waitingReplica
 	askAt   clock.Time
+	voters  []*replica.Replica // Theirs, and some that have been closed.
 
 	// replaying holds every replica that is Replaying, and some that no longer are.
 	replaying []*replica.Replica
@@ -86,9 +88,10 @@ func (s *Store) endWait(id ranges.RangeID) {
 	if w := s.waiting.byRange[id]; w != nil && w.stale != nil {
 		s.supersede(w.stale, nil)
 	}
+	s.waiting.byRange[id].closeVoter()
 	delete(s.waiting.byRange, id)
 	if len(s.waiting.byRange) == 0 {
-		s.waiting.replaying = nil
+		s.waiting.replaying, s.waiting.voters, s.node.LogOnlyFull = nil, nil, false
 	}
 }
 
@@ -131,6 +134,7 @@ func (s *Store) tickWaiting(now clock.Time) clock.Time {
 	}
 	if now >= all.askAt {
 		all.askAt = now.Add(askEvery)
+		(*logOnlyHost)(s).boundLogs()
 		for _, id := range s.Waiting() {
 			for _, source := range all.byRange[id].sources {
 				s.ask(all.byRange[id], source)

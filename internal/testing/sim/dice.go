@@ -12,9 +12,12 @@ const (
 )
 
 // dice are a run's only source of chance.
-type dice struct{ *rand.Rand }
+type dice struct {
+	*rand.Rand
+	seed uint64
+}
 
-func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15))} }
+func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), seed} }
 
 func (d dice) chance(p float64) bool { return p > 0 && d.Float64() < p }
 

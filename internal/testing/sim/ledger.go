@@ -48,6 +48,7 @@ type rangeLedger struct {
 type diskRecord struct {
 	state   raftlog.State
 	through map[ranges.Term]ranges.Index // The last entry of each term.
+	skipped bool                         // Its log has skipped, and it has had no data since.
 }
 
 // A processLedger is what the ledger remembers about one process.
@@ -208,6 +209,7 @@ func (l *ledger) observe(p *process) {
 		if now.Desc != before.Desc {
 			r = l.describe(now.Desc)
 		}
+		r.disk(now.ID).skipped = false
 		if now.ID <= r.buried[p.id] {
 			l.c.violated(Removed, "%v has replica %d of %v again, after removing %d", p.id, now.ID, id, r.buried[p.id])
 		}
@@ -238,6 +240,7 @@ func (l *ledger) commit(p *process, r *rangeLedger, before, now replica.Status) 
 		if known := r.entries[index]; known == nil {
 			r.entries[index] = e
 			l.noteWrites(r, e)
+			l.checkChange(r, e, before.Desc.Generation)
 		} else if known.GetTerm() != e.GetTerm() || !bytes.Equal(known.Data, e.Data) {
 			l.c.violated(Equal, "%v commits entry %d of %v from term %d, but another one from term %d was committed there",
 				p.id, index, r.id, e.GetTerm(), known.GetTerm())

@@ -10,7 +10,7 @@ import (
 // See journal/decisions/no-reads-on-the-loop.md.
 var mayReadOnTheLoop = []string{
 	"store.(*histories).finish", "store.(*Store).keepTail", "store.(*Store).readTail", "store.(*Store).mendLostEntry",
-	"replica.(*raftStorage).Entries", "replica/doubt.Entry", "replica/fork.openings", "replica/fork.sumForOldPeer",
+	"replica.(*raftStorage).Entries", "replica/logonly.Counts", "replica/doubt.Entry", "replica/fork.openings", "replica/fork.sumForOldPeer",
 }
 
 // checkLogRead is called at each read of the log's files. The store may make one only within a job.

@@ -44,6 +44,7 @@ type profile struct {
 	longest            time.Duration // Of delays and faults.
 	transferStep       time.Duration // The longest step of a snapshot transfer.
 	transferFailure    float64
+	lingering          float64 // How much likelier than even it is that a snapshot takes another step.
 
 	faults   []fault
 	faultGap time.Duration
@@ -144,6 +145,9 @@ func drawProfile(d dice) profile {
 	p.mixedConnections = true
 	p.unsettle = sometimes(d, 0.5, 0.01, 0.1, 0.5)
 	p.loops = sometimes(d, 0.5, 2, 3)
+	if d.seed >= FirstLaggingSeed {
+		p.lag(d)
+	}
 	return p
 }
 

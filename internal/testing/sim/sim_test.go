@@ -38,7 +38,7 @@ var rareStates = []string{
 	"entry-rots", "restart-for-lost-entry", "start-with-lost-entry",
 	"replica-damaged", "snapshot-broken", "snapshot-without-room", "split-many",
 	"split-races-snapshot", "two-configs-behind", "voter-takes-snapshot", "write-answered-after-unknown",
-	"zombie-told", "zombie-wakes", "decided-by-moved", "write-answered-across-split", "retry-forgotten",
+	"skipped", "commit-while-log-only", "zombie-told", "zombie-wakes", "decided-by-moved", "write-answered-across-split", "retry-forgotten",
 	"chain-undecided", "chain-retried-across-split", "link-out-of-order", "link-value-lost", "link-too-long", "key-swept",
 }
 
@@ -53,6 +53,15 @@ func TestDisasters(t *testing.T) { runSeeds(t, RunDisaster, rareDisasters) }
 var rareDisasters = []string{
 	"survivor-is-joint", "survivor-missed-a-split", "store-set-aside", "ranges-held-up", "acknowledged-write-lost", "unanswered-write-kept",
 	"recovery-interrupted-at-bar", "recovery-interrupted-at-fence", "recovery-interrupted-at-rebuild", "recovery-interrupted-at-entries",
+}
+
+// TestLaggingVoters runs a quarter as many of each of four kinds, from FirstLaggingSeed on.
+func TestLaggingVoters(t *testing.T) {
+	defer func(all, first uint64) { *seeds, *firstSeed = all, first }(*seeds, *firstSeed)
+	*seeds, *firstSeed = max(*seeds/4, 1), *firstSeed+FirstLaggingSeed
+	for name, run := range map[string]func(uint64, io.Writer) Result{"plain": Run, "disaster": RunDisaster, "copies": RunWithCopies, "transactions": RunWithTransactions} {
+		t.Run(name, func(t *testing.T) { runSeeds(t, run, []string{"skipped", "commit-while-log-only", "tail-given"}) })
+	}
 }
 
 // TestCopies does the same for runs in which nodes restart from copies of their directories.

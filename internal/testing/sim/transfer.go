@@ -240,7 +240,7 @@ func (t *transfer) stream() {
 		t.onDisk(t.sender, 0, func() { t.hop(t.sender, t.stream) })
 	case c.snapshotsHeld:
 		c.after(100*ms, func() { t.hop(t.sender, t.stream) })
-	case c.noisy && c.chance(0.5):
+	case c.noisy && c.chance(0.5+c.profile.lingering):
 		t.hop(t.sender, t.stream)
 	default:
 		var pairs []wire.Pair

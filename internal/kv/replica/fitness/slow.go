@@ -19,7 +19,7 @@ func (j *Judge) Willing(f *view.Follower) bool { return !f.Peer.Abstains() && !f
 // CouldLead reports whether f is a voter whose node is able to lead.
 func (j *Judge) CouldLead(f *view.Follower) bool {
 	member, _ := j.State.Desc.Replica(f.ID)
-	return member.Role.InNewSet() && f.Peer.Fit() && !f.Peer.Stopping() && !j.full(f)
+	return member.Role.InNewSet() && !f.LogOnly && f.Peer.Fit() && !f.Peer.Stopping() && !j.full(f)
 }
 
 // Hopeless reports whether this leader is too slow even for a leadership transfer, while the other voters

@@ -198,7 +198,7 @@ func (j *Judge) judgeVoter(f *view.Follower, h *voter, now clock.Time) {
 		j.Due(h.acks.Due()) // Otherwise the Raft heartbeats to a voter that owes something bring us back.
 	}
 	switch acks, applies := h.acks.Verdict(now), h.applies.Verdict(now); {
-	case acks.Missing() && offering:
+	case acks.Missing() && offering, f.LogOnly:
 		h.verdict = health.NeedsSnapshot
 	case acks.Missing():
 		h.verdict = acks

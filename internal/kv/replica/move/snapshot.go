@@ -148,6 +148,15 @@ func (s Sender) priority(to ranges.Replica) ranges.Priority {
 	return priority
 }
 
+// Needs reports whether the range cannot wait for the snapshot of replica id, which does not follow the log.
+func (s Sender) Needs(id ranges.ReplicaID) bool {
+	to, _ := s.State.Desc.Replica(id)
+	if f := s.follower(id); to.Role == ranges.Learner || (f != nil && f.Epoch == f.Peer.Epoch() && f.Match >= s.Log.Truncated()) {
+		return false
+	}
+	return !s.majorityWithout(to) || s.Host.Down()
+}
+
 // majorityWithout reports whether the range could commit writes without a replica.
 func (s Sender) majorityWithout(absent ranges.Replica) bool {
 	absentHasRoom := !s.Peers.Peer(absent.Node).Full()
@@ -175,7 +184,7 @@ func (s Sender) Progress(o wire.Offer) bool {
 	}
 	if f := s.follower(to.ID); f != nil {
 		// A replica that has lost its data keeps its match too, but from an earlier epoch.
-		if f.Epoch != 0 && f.Epoch == f.Peer.Epoch() && f.Match >= max(o.Applied, s.Log.Truncated()) {
+		if !f.LogOnly && f.Epoch != 0 && f.Epoch == f.Peer.Epoch() && f.Match >= max(o.Applied, s.Log.Truncated()) {
 			return false
 		}
 		if to.ID == s.State.Desc.Move.Target {

@@ -93,7 +93,7 @@ func (s *Splitter) Request(keys []string, reason string, done func([]*ranges.Des
 // It waits for followers that lag, and while the loops do.
 func (s *Splitter) Next(loops func() strain.Reading) []string {
 	q := s.request
-	if q == nil || q.index != 0 || loops().Lagging() && !s.Due(q.at.Add(splitTimeout)) {
+	if q == nil || q.index != 0 || s.LacksCopy() || loops().Lagging() && !s.Due(q.at.Add(splitTimeout)) {
 		return nil
 	}
 	for i := range s.Followers {

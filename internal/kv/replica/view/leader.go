@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -46,6 +47,7 @@ type Follower struct {
 	Probing bool       // The next append matters even if it is empty.
 	Warm    bool       // It has cached the range.
 	Absent  bool       // Its last answer was that it has no data.
+	LogOnly bool       // It follows without data. See package logonly.
 }
 
 // Follower returns nil for the leader itself, and for a replica that is no member.
@@ -82,5 +84,18 @@ func (l *Leader) Lag(f *Follower) int64 {
 
 // CaughtUp reports whether f can go on from the log, and lacks little of it.
 func (l *Leader) CaughtUp(f *Follower) bool {
-	return f.Match >= l.Log.Truncated() && l.Lag(f) <= caughtUpBytes
+	return !f.LogOnly && f.Match >= l.Log.Truncated() && l.Lag(f) <= caughtUpBytes
+}
+
+// LacksCopy reports whether the range needs a voter that awaits a snapshot. A change of the
+// descriptor would then not commit until that has come, and nor would any write after it.
+func (l *Leader) LacksCopy() bool {
+	awaits := slices.ContainsFunc(l.Followers, func(f Follower) bool {
+		member, _ := l.Desc().Replica(f.ID)
+		return member.Role != ranges.Learner && f.Peer.Answers() && (f.LogOnly || f.Match < l.Log.Truncated())
+	})
+	return awaits && !l.Desc().Quorum(func(other ranges.Replica) bool {
+		f := l.Follower(other.ID)
+		return f == nil || (f.Peer.Fit() && l.CaughtUp(f))
+	})
 }

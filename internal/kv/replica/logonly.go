@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/fork"
+	"github.com/drover-kv/drover/internal/kv/replica/logonly"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// This file connects a replica to package logonly.
+
+// OpenLogOnly starts a voter on what logonly.Accept has returned. The host must give it nothing but messages,
+// of which none is a wire.KindAbsent, and must not truncate its log.
+func OpenLogOnly(env *Env, outline *statemachine.State) *Replica {
+	r := Open(env, outline, 0)
+	r.logOnly = true
+	return r
+}
+
+// inviteLogOnly asks the receiver of a snapshot to vote and acknowledge meanwhile, if the range needs it to.
+func (r *Replica) inviteLogOnly(to ranges.ReplicaID) {
+	if r.Settings.ClusterVersion >= version.LogOnlyVoter && r.sender().Needs(to) {
+		r.sendTo(to, r.copies.Invitation(&r.Own))
+		r.reassure(to) // No other probe goes to a voter while its snapshot is on the way.
+	}
+}
+
+// heardLogOnly takes a leader's acknowledgement from such a voter. Raft sees it once the leader's own log is synced.
+func (r *Replica) heardLogOnly(from ranges.ReplicaID, index ranges.Index, extra wire.Extra) {
+	ack := raftgroup.NewMessage(raftpb.MsgAppResp, from, r.Self, r.Term)
+	ack.Index = new(uint64(logonly.Counts(&r.Own, index)))
+	r.heardFollower(from, ack, extra)
+	r.afterSync(heldMessage{raft: ack})
+}
+
+// giveTail answers a request for a pre-vote at such a voter.
+func (r *Replica) giveTail(candidate ranges.Replica, request *raftpb.Message, hint wire.Extra) {
+	r.handleReady()
+	tail := logonly.Tail(&r.Own, request, hint.Commit)
+	if tail == nil {
+		return
+	}
+	first, end := ranges.Index(tail.GetIndex())+1, LogEnd(r.Log)
+	send := func(entries []*raftpb.Entry, err error) {
+		if err == nil && LogEnd(r.Log) == end { // Otherwise the candidate asks again. The log has noted any damage.
+			tail.Entries = entries
+			r.sendTo(candidate.ID, wire.Message{Kind: wire.KindTail, Raft: tail})
+			r.Wake()
+		}
+	}
+	if fetch := r.Log.Fetch(first, r.Log.Last()+1, logonly.MaxTailBytes); fetch != nil {
+		r.env.ReadBacklog(candidate.Node, fetch.Do, func() { send(r.Log.FinishFetch(fetch)) })
+		return
+	}
+	send(r.Log.Entries(first, r.Log.Last()+1, logonly.MaxTailBytes))
+}
+
+// takeTail lengthens a candidate's log. The sender does not lead, and gets no support.
+func (r *Replica) takeTail(tail *raftpb.Message) {
+	r.handleReady()
+	m := logonly.TakeTail(&r.Own, tail)
+	if m == nil || !r.unled() {
+		return
+	}
+	stopIf(fork.CheckAppend(&r.Own, m))
+	before := LogEnd(r.Log)
+	r.raft.Step(m)
+	r.raft.ForgetLeader()
+	r.handleReady()
+	if LogEnd(r.Log) != before {
+		r.election.EndBackoff()
+	}
+}

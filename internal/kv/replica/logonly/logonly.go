@@ -1,0 +1,154 @@
+// Package logonly has the rules for a voter that has only a log. Such a voter lets a range commit while the snapshot
+// that its majority needs is on the way. It skips to a committed entry, and from there on stores, acknowledges and votes
+// like any other. It applies nothing, and never leads.
+//
+// What commits with its help is in one copy of the data, and in its log. The loss of any one disk must still lose nothing:
+//  1. It skips only to an entry that two other voters have with their data. Either can then seed it, and its log has the rest.
+//     So no second voter skips past what the first has helped to commit. See Copies.
+//  2. Its acknowledgement counts only once the leader has synced those entries too, so that Copies can rely on the leader.
+//  3. Its acknowledgement commits no change of the descriptor. A replica is therefore removed, and a range split, only
+//     when a majority has all before that with its data. See Counts.
+//
+// If the leader is lost, it may have the longest log, and then gives its Tail to a candidate that has data.
+// The simulator checks rules 1 and 3 against the disks. See journal/decisions/log-only-voter.md.
+package logonly
+
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// MaxTailBytes bounds one Tail. The candidate's next try gets the next.
+const MaxTailBytes = 4 * view.MaxEntryBytes
+
+// Copies is whether a replica knows that another voter has, with its data, all that it has committed. A replica that has
+// just been opened does not, since it may have led with the help of a voter that has only a log.
+type Copies struct{ second bool }
+
+// HeardLeader follows a message from the present leader, which has data and all that has committed.
+func (c *Copies) HeardLeader() { c.second = true }
+
+// HeardFollower follows an acknowledgement through index, from a follower that had data when it sent that.
+// The follower's Match would not do: a late answer may be from before it skipped.
+func (c *Copies) HeardFollower(o *view.Own, from ranges.ReplicaID, index ranges.Index) {
+	if !c.second && index >= o.Commit {
+		member, _ := o.Desc().Replica(from)
+		c.second = member.Role != ranges.Learner
+	}
+}
+
+// Counted follows a leader's use of an acknowledgement from a voter that has only a log.
+func (c *Copies) Counted() { c.second = c.second && mutant.On("second-voter-skips") }
+
+// Invitation returns the wire.KindSkip that asks a voter to go on without its data.
+func (c Copies) Invitation(o *view.Own) wire.Message {
+	s := o.State
+	m := wire.Message{
+		Kind: wire.KindSkip, Desc: s.Desc, Sum: &wire.Sum{Openings: string(s.Openings().Append(nil))},
+		Extra: wire.Extra{Term: s.Term, Commit: s.Applied, CommitTerm: s.AppliedTerm},
+	}
+	if c.second {
+		m.Extra.Hold = s.Applied
+	}
+	return m
+}
+
+// Accept returns the state on which to open a voter that m invites, and whether its log must skip to that. log is
+// that voter's, or nil. The state has no data, and no home. It is nil if the voter has to go on waiting.
+func Accept(m *wire.Message, log Log) (state *statemachine.State, skips bool) {
+	e := m.Extra
+	if e.Commit == 0 || e.CommitTerm == 0 || e.Term < e.CommitTerm {
+		return nil, false
+	}
+	skips = e.Hold == e.Commit
+	if log != nil {
+		term, _ := log.Term(e.Commit)
+		skips = skips && term != e.CommitTerm && log.Truncated() < e.Commit
+	}
+	var openings statemachine.Openings
+	switch {
+	case skips:
+		openings = statemachine.ReadOpenings(codec.NewReader([]byte(m.Sum.Openings)))
+	case log == nil:
+		return nil, false
+	default:
+		e.Commit = log.Truncated()
+		e.CommitTerm, _ = log.Term(e.Commit)
+	}
+	return statemachine.Outline(m.Desc, statemachine.Position{Index: e.Commit, Term: e.CommitTerm}, e.Term, openings), skips
+}
+
+// A Log is what Accept reads of a raftlog.Group.
+type Log interface {
+	Term(ranges.Index) (ranges.Term, bool)
+	Truncated() ranges.Index
+}
+
+// Counts returns how much counts of an acknowledgement through index, from a voter that has only a log.
+func Counts(o *view.Own, index ranges.Index) ranges.Index {
+	for next := o.Commit + 1; next <= min(index, o.Log.Last()) && !mutant.On("bare-log-commits-a-change"); {
+		entries, err := o.Log.Entries(next, min(index, o.Log.Last())+1, MaxTailBytes)
+		if err != nil {
+			return next - 1
+		}
+		for _, e := range entries {
+			if ChangesDescriptor(e) {
+				return next - 1
+			}
+			next++
+		}
+	}
+	return index
+}
+
+// ChangesDescriptor reports whether e is a split or a step of a move.
+func ChangesDescriptor(e *raftpb.Entry) bool {
+	if e.GetType() != raftpb.EntryNormal {
+		return true
+	}
+	command, _ := statemachine.Decode(e.Data)
+	_, splits := command.(statemachine.Split)
+	return splits
+}
+
+// Tail takes a request for a pre-vote. If the candidate's log is the shorter, it returns an append for it, to which the caller adds the
+// entries. That is in the term of this log's last entry. That term's leader had just this log, and could have sent it.
+func Tail(o *view.Own, request *raftpb.Message, candidatesCommit ranges.Index) *raftpb.Message {
+	last := o.Log.Last()
+	lastTerm, _ := o.Log.Term(last)
+	after, theirTerm := ranges.Index(request.GetIndex()), ranges.Term(request.GetLogTerm())
+	if cmp.Or(cmp.Compare(theirTerm, lastTerm), cmp.Compare(after, last)) >= 0 || mutant.On("bare-log-keeps-its-tail") {
+		return nil
+	}
+	if own, _ := o.Log.Term(after); own != theirTerm {
+		after = max(candidatesCommit, o.Log.Truncated())
+	}
+	if after >= last {
+		return nil
+	}
+	term, _ := o.Log.Term(after)
+	m := raftgroup.NewMessage(raftpb.MsgApp, o.Self, ranges.ReplicaID(request.GetFrom()), lastTerm)
+	m.Index, m.LogTerm = new(uint64(after)), new(uint64(term))
+	return m
+}
+
+// TakeTail returns a Tail as Raft is to see it, or nil. A replica of a later term takes one only to extend
+// its log: it may have told that term's leader of entries that the tail would replace.
+func TakeTail(o *view.Own, tail *raftpb.Message) *raftpb.Message {
+	term := ranges.Term(tail.GetTerm())
+	if tail.GetType() != raftpb.MsgApp || (term < o.Term && ranges.Index(tail.GetIndex()) != o.Log.Last()) {
+		return nil
+	}
+	m := raftgroup.NewMessage(raftpb.MsgApp, ranges.ReplicaID(tail.GetFrom()), o.Self, max(term, o.Term))
+	m.Index, m.LogTerm, m.Entries = new(tail.GetIndex()), new(tail.GetLogTerm()), tail.Entries
+	return m
+}
