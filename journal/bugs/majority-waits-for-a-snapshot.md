@@ -2,7 +2,7 @@
 
 Status: open.
 
-**Open.** The outage ends with the copy, which [ignores the pace](needed-snapshot-is-paced.md), but that can take over the 5 s that are promised.
+**Mended, but for the cases below.** In those the outage ends with the copy, which [ignores the pace](needed-snapshot-is-paced.md), but that can take over the 5 s that are promised.
 
 **How it shows.** A node returns after it has fallen behind the log in five ranges of 230 MiB, and another node dies. Over 1 Gbit/s, the last of those ranges is silent for about 10.4 s.
 That is `moves-needs-snapshots` in `tools/check`.
@@ -11,7 +11,12 @@ That is `moves-needs-snapshots` in `tools/check`.
 In 5 s it carries 596 MiB, and less after an election. A faster link only moves that limit.
 The number of snapshots counts too: on four cores, under 1,000 tiny ones arrived in a second. Ranges that have missed little [need none](busy-range-costs-quiet-ones-their-log.md).
 
-**What is left.** No change to the copy can meet the promise. The range would have to commit without it: a replica that waits for a snapshot would keep and acknowledge the log that follows it, and vote, but not lead.
-That changes the protocol, and what `drover recover` may assume of a survivor, and a node of 0.1.0 could not take part. It has not been tried.
+**Fix.** The voter [acknowledges the log before it has its snapshot](../decisions/log-only-voter.md), and [a rolling restart waits for it](../decisions/catching-up.md).
 
-**Test.** The script `majority_waits_for_a_long_copy`, which is expected to fail.
+**What is left.** The range waits for the copy:
+- If the sender has heard from no other voter with data since it restarted. A durable note of each time that it leads with a bare log's help would mend that.
+- If a split or a step of a move is in the log, and has not committed.
+- Once the voters without data on a node hold half of its log's limit. Sending the busiest ranges first would put that off.
+- Until the upgrade to 0.3.0 is finished.
+
+**Test.** The script `majority_waits_for_a_long_copy`. `restarted_sender_lets_nobody_skip` shows the first case, and is expected to fail.

@@ -21,7 +21,7 @@ This entry fixes where each new field goes before any is built. **It is an agree
 | `LinkCounts`, `LinkCredit` | The heartbeat, as kind 64 | After the fields of 0.2.0, one record for each loop: bytes received, processed and synced on that loop's link, and the byte up to which the peer may send. All count from the link's last handshake, and never fall, so a lost heartbeat costs nothing. Raft's frames repeat the last of them, since credit cannot wait 200 ms. Until credit is built there is only [a count of messages](behind-or-stuck.md) | A fixed window |
 | `RangeLoops` | The descriptor, tag 1; the hello; the directory | A lane from 0 to 15, the same on all replicas. A node runs lane L in loop L mod its number of loops. It changes by an entry in the range's log, and a split's parts begin in their parent's. The hello of a Raft link names its lanes | Lane 0, and one loop |
 | `FiveReplicas` | The descriptor, tag 2 | The number of voters that the range should have: 3 or 5. A descriptor may then list up to six replicas. A move without a target only removes | 3 |
-| `LogOnlyVoter` | The descriptor, tag 3; one kind of message | The ID of the one voter that has no data. The message carries the tail of its log to a voter that has | None lacks data |
+| `LogOnlyVoter` | Two kinds of message. Tag 3 of the descriptor was agreed, and [is not used](log-only-voter.md) | One invites a voter to skip. The other carries the tail of its log to a voter that has data | None lacks data |
 | `Transactions` | A request with a new op; kinds of entry from 32 | `Key` is the first key, which routes it, and `Value` is a section: the conditions, and then the writes, each encoded as an entry encodes one. So sessions, stamps, forwarding and retries see one ordinary write | Refused as unsupported |
 | `TypedValues` | The header of a stored value | The eight bytes after the marker are a deadline, which is never negative. If their top bit is set, one byte of type follows them. Type 0 is a string, and is never written | A string |
 

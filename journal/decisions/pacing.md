@@ -92,3 +92,31 @@ Absolute signals stay. They make the time of a growth predictable, and nothing i
 load, the learned baseline goes slower and keeps p99 lower.
 
 *What went wrong on the way.* The first version took chunks that queued for a busy receiver for a queue in the network. On a VM whose host took its cores, that stretched a growth from 90 s to 100 and 103 (`31ebe43`).
+
+## A share of the machine
+**The problem.** 80 MB/s is 2.3 hours for the 672 GB of a new node, on any hardware. Once [a byte cost less](cheap-snapshots.md), the constant was the limit.
+
+| Resource | Its share | Known from |
+|---|---|---|
+| Cores | 50 MB/s, or 13 small snapshots a second, for each. That is about a sixth of a receiver's | Their number, divided by how far the loops' lag is over 2 ms |
+| Link and disk | 85% of what they carried when a queue formed | Trying. The rate starts at 80 MB/s and grows by a tenth in each window that uses it. After a queue it rests for 15 s, and then grows by a hundredth |
+
+A receiver returns each chunk's wait in its next grant, so a sender learns of its own link too. The window is eight chunks and two round trips at the pace, where eight alone gave 13 MB/s at 40 ms.
+A chunk waits no longer than twice its range's writes allow, unless `move-rate` is set.
+
+**Only what lies above 80 MB/s is learned.** The first design learned a baseline, and noise made it crawl. Here noise can at worst take the pace back to what it always was.
+
+| Not chosen | Why |
+|---|---|
+| Raise the constant, and leave a slow link to the square of its pressure | That settles with a queue of over 5 ms standing, which every write would pay |
+| Read the link's speed from the kernel | VMs give none, or a wrong one, and caps are elsewhere |
+| Measure the streams' own CPU time | Go has none for a goroutine, and the compactions that follow are not theirs |
+
+Six aged ranges of 256 MB moved to a fourth node, beside 10,000 writes and 37,500 reads a second on other ranges. Each node had four cores, of a VM that other work kept busy, and its files in memory. The builds alternated.
+
+| Build | MB/s, with the first 3 s of rising | Write p99 before, ms | During, ms |
+|---|---|---|---|
+| `d2d8ada0` | 74; 76 | 7.9; 6.3 | 13.5; 21.3 |
+| Cheaper snapshots, at this pace | 152; 164, and 200 once risen | 9.6; 6.5 | 11.0; 2.6 |
+
+The last figure shows how much the other work mattered.

@@ -26,7 +26,7 @@ These were tried in a small model on the same Raft library before this work bega
 | Option | Why not |
 |---|---|
 | Give the replica a new ID, and repair it by a move | A node holds one replica of a range, so three nodes have no place for it. The move also needs a leader. |
-| Let it vote and store entries while it waits | Safe, but it only shortens an outage in which a second replica is out too, and its log then grows without bound. |
+| Let it vote and store entries while it waits | Safe, but it only shortens an outage in which a second replica is out too, and its log then grows without bound. It [was built later](log-only-voter.md). |
 | Let it lead, since it may have the longest log | It cannot apply a change of membership. Merely by winning, it can commit the removal of the last sound copy. |
 
 ## How it is checked
