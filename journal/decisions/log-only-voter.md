@@ -34,5 +34,12 @@ Seeds found three mistakes that no script had:
 | The leader took the voter's match for data, after a late answer from before its skip | A second voter skipped. Only the index in an answer that itself shows data counts |
 | The leader noted the whole of an acknowledgement of which Raft saw a part | It never asked again once the snapshot had come, and the range stayed down |
 
+## On real nodes
+Three nodes with 4,400 ranges and 766 MiB each, on links of 1 Gbit/s, took 4,600 writes a second. One came back from beyond the log, and another was killed 3 s later. The rest of the copy took about 6 s.
+The slowest write took 3.0 s, the election included, and none ended as unknown. Such a run had taken 7.1 s, with a stop in place of the kill.
+
+In a first run the node had no token, and 3,269 ranges stayed down until the killed one returned, long after the copy. Both voters had been up to answer its doubt, but each snapshot and each skip
+began that afresh. The answers are now carried over: see the script `answers_outlast_a_snapshot`.
+
 ## What is left
 The range waits for the copy, as it did, in the cases that [the bug](../bugs/majority-waits-for-a-snapshot.md) lists. The rules keep two copies, so a range with five voters would need stricter ones.

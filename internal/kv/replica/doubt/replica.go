@@ -30,6 +30,13 @@ type Doubt struct {
 // New returns the doubt of a replica that has just been opened.
 func New(o *view.Own) *Doubt { return &Doubt{Own: o, inquiry: NewInquiry(o.Self)} }
 
+// Inherit takes over the answers that the same replica had before a snapshot or a skip. A voter that gave one may be down by now.
+func (d *Doubt) Inherit(previous *Doubt) {
+	if d.Active() && previous.Active() {
+		d.inquiry = previous.inquiry
+	}
+}
+
 // Active reports whether the replica has yet to catch up.
 func (d *Doubt) Active() bool { return d != nil && d.inquiry != nil }
 
