@@ -7,7 +7,9 @@ Written by `go run ./tools/journal`.
 - [Backup and restore](decisions/backup.md)
 - [Telling a follower that is behind from one that is stuck](decisions/behind-or-stuck.md)
 - [Guarded buckets, and a way in from Redis](decisions/buckets-and-imports.md)
+- [A rolling restart waits for the node that catches up](decisions/catching-up.md)
 - [Faults on real processes](decisions/chaos.md)
+- [What a moved byte costs](decisions/cheap-snapshots.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
 - [Conditional writes are decided by the leader](decisions/conditional-writes.md)
@@ -41,6 +43,7 @@ Written by `go run ./tools/journal`.
 - [Liveness and leases without per-range traffic](decisions/liveness.md)
 - [Splitting for load only where that divides it](decisions/load-splits.md)
 - [Damage to the Raft log, and moving a large one](decisions/log-damage.md)
+- [A voter that has only a log](decisions/log-only-voter.md)
 - [How the Raft log reaches the disk](decisions/log-sync.md)
 - [Deciding long histories](decisions/long-histories.md)
 - [The main job, and how it is measured](decisions/main-job.md)
@@ -151,7 +154,6 @@ Written by `go run ./tools/journal`.
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
-- [A move never ends if its target is slower than the range's writes](bugs/move-never-catches-up.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
@@ -341,6 +343,7 @@ Written by `go run ./tools/journal`.
 - [`backup` exits with 0 although its manifest went to another disk](bugs/manifest-on-another-disk.md)
 - [Thousands of clients, or a flood of lookups, collapse a cluster](bugs/many-clients-collapse.md)
 - [A voter that missed a split deleted the only copy of the other part](bugs/missed-split-deletes-the-other-part.md)
+- [A move never ended if its target stayed a megabyte behind](bugs/move-never-catches-up.md)
 - [`drover move` said "Moved" for another command's move](bugs/move-takes-another-for-its-own.md)
 - [A move's target took the term from a voter whose election was slow, and was faulty too](bugs/moves-target-takes-a-voters-term.md)
 - [A `MULTI` that got `NOAUTH` let the commands behind it through](bugs/multi-without-a-password.md)
