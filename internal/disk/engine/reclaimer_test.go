@@ -138,7 +138,17 @@ func TestAnIdleStoreGivesBackTheSpaceOfDeletedKeys(t *testing.T) {
 			delete(s.values, key)
 		}
 	}
+	Must(t, s.db.FlushNow())
 	s.shrinks(1.5 + 18.0/6.4) // The fixed allowance is large beside the 6.4 MB that are left.
+}
+
+func TestAQuietStoreFlushesDeletesThatFillNoMemtable(t *testing.T) {
+	db := open(t, vfs.NewMem())
+	Write(db, stockHome, "k="+stockPadding)
+	Must(t, db.FlushNow())
+	before := db.Durable()
+	Write(db, stockHome, "k")
+	Eventually(t, "the delete is flushed", func() bool { return db.Durable() > before })
 }
 
 func TestANearlyFullDiskKeepsLittleOfWhatWasOverwritten(t *testing.T) {
