@@ -97,11 +97,35 @@ func TestScanIgnoresRowsCachedAfterItBegan(t *testing.T) {
 	}))
 }
 
+// fillRows has a follower write more than openWithRows's cache can hold, and then reads a and b again.
+func fillRows(t *testing.T, db *engine.DB) {
+	b, value := &engine.Batch{}, make([]byte, 15<<10)
+	for i := range 32<<20/len(value) + 1 {
+		b.Add(engine.PutData, engine.Home{Space: 2}, fmt.Append(nil, i), value)
+	}
+	db.Write(b)
+	Load(t, db)
+	get(t, db, 1, "a")
+	get(t, db, 1, "b")
+}
+
+func TestFollowersCacheTheirWritesUntilThatWouldDisplaceRows(t *testing.T) {
+	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
+	Write(db, home, "c=early")
+	Load(t, db) // Waits for the commit.
+	Expect(t, "with room", getCached(db, 1, "c"), ">early")
+	fillRows(t, db)
+	Write(db, home, "d=late")
+	Load(t, db)
+	Expect(t, "without", getCached(db, 1, "d"), "unknown")
+}
+
 func TestGetCachedKnowsWhatWasWrittenOrReadHere(t *testing.T) {
 	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
 	all := func() string {
 		return getCached(db, 1, "a") + " " + getCached(db, 1, "b") + " " + getCached(db, 1, "c") + " " + getCached(db, 1, "d")
 	}
+	fillRows(t, db)
 	Write(db, home, "b", "c=followed")
 	Load(t, db) // Waits for the commit.
 	Expect(t, "after the writes", all(), ">first missing unknown unknown")
@@ -135,6 +159,7 @@ func TestACachedViewIgnoresLaterRows(t *testing.T) {
 
 func TestAScanTeachesTheNextWhichKeysExist(t *testing.T) {
 	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
+	fillRows(t, db)
 	Expect(t, "at first", scanCached(db, 1, Everything)+" "+getCached(db, 1, "z"), "unknown unknown")
 	Scan(t, db, 1, Everything)
 	Expect(t, "after a scan", scanCached(db, 1, Everything)+" "+getCached(db, 1, "z"), "a=first b=second missing")
@@ -254,14 +279,18 @@ func TestAListOfKeysThatAWriteOvertookIsNotKept(t *testing.T) {
 }
 
 func TestWarmCachesASpanAndNoMore(t *testing.T) {
-	db, home := openCaching(t, 64<<20), engine.Home{Space: 1}
+	fs, home := vfs.NewMem(), engine.Home{Space: 1}
+	db := openWithRows(t, fs, "")
 	var pairs []string
 	for i := range 1000 {
 		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
 	}
-	Write(db, home, pairs...) // As a follower would.
-	Write(db, home, pairs[95][:20]+"="+strings.Repeat(".", 2*engine.SmallValueBytes))
-	Must(t, db.CatchUp())
+	Write(db, home, pairs...)
+	seq := Write(db, home, pairs[95][:20]+"="+strings.Repeat(".", 2*engine.SmallValueBytes))
+	db.Flush()
+	Eventually(t, "the flush", func() bool { return db.Durable() == seq })
+	Must(t, db.Close())
+	db = openWithRows(t, fs, "")
 	span := func(from, to int) ranges.Span { return ranges.Span{Start: pairs[from][:20], End: pairs[to][:20]} }
 
 	db.Warm(1, span(90, 900), func() {})

@@ -12,7 +12,8 @@ import (
 
 // Rows cost far less to cache in order than by one miss after another. So while the row cache
 // has room, it takes in whole spans that are likely to be read: snapshots, and the ranges that
-// this node is to lead. Once it is full, only reads and a leader's writes displace rows.
+// this node is to lead. It also takes a follower's writes, which cost least of all, so that a
+// follower can take over at once. When it is full, only reads and a leader's writes displace rows.
 
 const (
 	// maxWaitingSpans is about as many ranges as a node leads.

@@ -7,7 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
-// Only a leader serves reads, so a follower has little of its range in memory. A leader that
+// Only a leader serves reads, so a follower may have little of its range in memory. A leader that
 // is in no hurry therefore asks its successor to cache the range, and goes on serving until
 // that is done. Storage caches one range after another, on a small share of the node's time.
 // So a node gets leaders at the pace at which it gets ready for them, whatever the reason
