@@ -51,5 +51,8 @@ That is 11 functions and 6 named durations. The new code has 11 named durations,
 | Stopped for 90% | 795 | 4 |
 | 5% of packets lost | 766 | 5, which is the limit |
 
+At the full rates on 32 busy cores, a node that was stopped for 25% lost its weight within about 3 s, with a delay of 9.1 ms to its peers' 3.4.
+In a small growth, the node that sent all the first ranges lost its weight for 21 s before any load had begun. So lateness counts only while clients write.
+
 **Costs.** Mild slowness needs a planner, and a finished upgrade. A new planner starts with whole weights, and takes about 2 s to find a slow node again.
 A cluster counts as even while a node is getting its weight back, and names that node.

@@ -111,6 +111,21 @@ func TestANodeIsSlowWhenMostOfItsPeersSaySo(t *testing.T) {
 	want(false, "nobody accuses it any more")
 }
 
+func TestLatenessCountsOnlyWhileClientsWrite(t *testing.T) {
+	r := newRig(t)
+	const prompt, late = time.Millisecond, 50 * time.Millisecond
+	r.reports[1].Peers.Delays = []ranges.NodeDelay{{Node: 2, Delay: prompt}, {Node: 3, Delay: late}}
+	r.reports[2].Peers.Delays = []ranges.NodeDelay{{Node: 1, Delay: prompt}, {Node: 3, Delay: late}}
+	r.reports[3].Peers.Delays = []ranges.NodeDelay{{Node: 1, Delay: late}, {Node: 2, Delay: late}}
+	r.pass(5 * time.Second)
+	idle := r.status().Nodes[2].Weight
+	r.reports[2].Vitals.Write[20] = 100
+	r.pass(5 * time.Second)
+	if busy := r.status().Nodes[2].Weight; idle != 1 || busy != 0 {
+		t.Errorf("its weight is %v without writes, and %v with them", idle, busy)
+	}
+}
+
 func TestMovesAreCountedOnceAcrossPlannersAndRestarts(t *testing.T) {
 	r := newRig(t)
 	r.reports[2].Counts.Moves = report.Tally{Done: 5, Abandoned: 1}
