@@ -59,7 +59,8 @@ func scatteredPair(k int, version string) string {
 // openScattered returns a store of so many keys, in which every run of neighbours lies in another file of values.
 func openScattered(t testing.TB, keys, run, files int) (*engine.DB, *slowFS) {
 	fs := &slowFS{FS: vfs.NewMem()}
-	db, err := engine.Open("db", engine.Options{FS: fs, MemoryBytes: 512 << 20, RowCacheBytes: 64 << 20})
+	opts := engine.Options{FS: fs, MemoryBytes: 512 << 20, RowCacheBytes: 64 << 20}
+	db, err := engine.Open("db", opts)
 	Must(t, err)
 	t.Cleanup(func() { _ = db.Close() })
 	for file := range files {
@@ -71,6 +72,9 @@ func openScattered(t testing.TB, keys, run, files int) (*engine.DB, *slowFS) {
 		Must(t, db.FlushNow())
 	}
 	Must(t, db.CompactNow())
+	Must(t, db.Close()) // The row cache has taken in the writes.
+	db, err = engine.Open("db", opts)
+	Must(t, err)
 	return db, fs
 }
 
