@@ -25,6 +25,16 @@ Format 3, behind `LogSectors`. A sector ends with 16 bytes: its frame's position
 
 The parity is a file's second and third pages, so that a file of either format begins with a frame's header. The file's number tells its format, so no damage hides that. A new log begins in format 2, and changes after three batches.
 
+## Its own gain
+`BenchmarkSteady`, three runs of each at `8d723cc1`, on a virtual disk that other work shared. Times are for a batch, in µs.
+
+| Files | Two syncs: p50 | p99 | One, with its parity: p50 | p99 |
+|---|---|---|---|---|
+| Recycled | 302 to 348 | 923 to 1,200 | 172 to 183 | 559 to 672 |
+| New | 577 to 626 | 1,728 to 2,455 | 176 to 196 | 1,294 to 1,341 |
+
+Parity's own cost, a capped disk and direct I/O were not measured.
+
 ## What failed
 An idle node writes a probe each second, and at first each took a sector where it had taken 32 bytes. The simulator's small logs then freed a segment every few seconds, and many scripts never settled.
 A probe writes only the parity, so an idle log does not grow at all. Charging the retention for every frame's padding also made relocation feed itself, so frames that only relocate are free.
