@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -20,7 +21,7 @@ func findInLog(t *testing.T, n *localcluster.Node, text string) (path string, of
 		paths, _ := filepath.Glob(n.Dir + "/store/log/*.seg")
 		for _, path = range paths {
 			content, _ := os.ReadFile(path)
-			offset = bytes.Index(content, []byte(text))
+			offset = indexInFile(content, []byte(text))
 			if offset >= 0 {
 				return nil
 			}
@@ -28,6 +29,20 @@ func findInLog(t *testing.T, n *localcluster.Node, text string) (path string, of
 		return fmt.Errorf("the log of %v does not hold %q", n, text)
 	})
 	return path, offset
+}
+
+// indexInFile returns where text begins, or -1. In the log, the stamp that ends a sector may stand in the middle of it.
+func indexInFile(content, text []byte) int {
+	const sector, body = 512, 496
+	if at := bytes.Index(content, text); at >= 0 {
+		return at
+	}
+	var bodies []byte
+	for s := range slices.Chunk(content, sector) {
+		bodies = append(bodies, s[:min(body, len(s))]...)
+	}
+	at := bytes.Index(bodies, text)
+	return at/body*sector + at%body
 }
 
 // invertByte changes a file in place, so that its node may be running.

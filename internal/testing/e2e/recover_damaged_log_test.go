@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,7 +26,7 @@ func TestRecoverReplaysWhatIsLeftOfADamagedLog(t *testing.T) {
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
 				check(t, err)
-				if at := bytes.Index(content, s.value(3, 0)); name == "mark" {
+				if at := indexInFile(content, s.value(3, 0)); name == "mark" {
 					clear(content)
 				} else if at >= 0 {
 					clear(content[at&^511:][:512])
