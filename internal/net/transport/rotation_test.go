@@ -12,13 +12,17 @@ import (
 
 // rotate keeps so many connections supplied with requests for a second, and returns
 // when each of them sent. The caller must be in a synctest bubble.
-func rotate(conns int, open int64) [][]time.Duration {
+func rotate(conns int, open int64) [][]time.Duration { return rotateAcross(0, conns, open) }
+
+// rotateAcross is rotate for connections with that round trip.
+func rotateAcross(trip time.Duration, conns int, open int64) [][]time.Duration {
 	r, began := &Rotation{sleep: time.Sleep}, time.Now()
 	r.open.Store(open)
 	sends := make([][]time.Duration, conns)
 	members := make([]member, conns)
 	r.running = true // The run below begins once all have joined.
 	for i := range members {
+		members[i].trip.Store(int64(trip))
 		members[i].send = func() {
 			if now := time.Since(began); now < time.Second {
 				sends[i] = append(sends[i], now)
@@ -45,6 +49,16 @@ func TestABusyClientSpreadsABoundedNumberOfSendsEvenly(t *testing.T) {
 						t.Fatalf("%d connections sent in a burst at %v", conns, at)
 					}
 				}
+			}
+		})
+	}
+}
+
+func TestABusyClientSendsTwiceInARoundTrip(t *testing.T) {
+	for trip, want := range map[time.Duration]int{time.Millisecond: 2000, 2 * time.Millisecond: 1000, 4 * time.Millisecond: 500, time.Second: 500} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := len(rotateAcross(trip, 3, busyRequests)[0]); got != want {
+				t.Errorf("across %v it sent %d times in a second, want %d", trip, got, want)
 			}
 		})
 	}
