@@ -99,7 +99,7 @@ load, the learned baseline goes slower and keeps p99 lower.
 | Resource | Its share | Known from |
 |---|---|---|
 | Cores | 50 MB/s, or 13 small snapshots a second, for each. That is about a sixth of a receiver's | Their number, divided by how far the loops' lag is over 2 ms |
-| Link and disk | 85% of what they carried when a queue formed | Trying. The rate starts at 80 MB/s and grows by a tenth in each window that uses it. After a queue it rests for 15 s, and then grows by a hundredth |
+| Link and disk | 80% of what they carried when a queue formed | Trying. The rate starts at 80 MB/s and grows by a tenth in each window that uses it. After a queue it rests for 30 s, and then grows by a fiftieth |
 
 A receiver returns each chunk's wait in its next grant, so a sender learns of its own link too. The window is eight chunks and two round trips at the pace, where eight alone gave 13 MB/s at 40 ms.
 A chunk waits no longer than twice its range's writes allow, unless `move-rate` is set.
@@ -120,3 +120,8 @@ Six aged ranges of 256 MB moved to a fourth node, beside 10,000 writes and 37,50
 | Cheaper snapshots, at this pace | 152; 164, and 200 once risen | 9.6; 6.5 | 11.0; 2.6 |
 
 The last figure shows how much the other work mattered.
+
+**On links of 1 Gbit/s,** a fourth node took 1.4 GB beside 3,000 writes a second, with all on four cores. The share was then 85%, with a rest of 15 s. The pace rose to 123 MB/s, fell back, and settled at 105.
+Write p99 was 6.1 ms before and 9.0 during: 9 to 16 in the seconds of trying, and 5 to 7 once settled. So trying is what costs, and the share was lowered and the rest doubled.
+
+**`grow`** was even after 67 s, in one run on a VM that other work kept busy. Write p99 was 11.6 ms before and 23.9 during, which misses its limit. What a small snapshot costs its receiver, four syncs among it, has hardly changed.

@@ -7,12 +7,12 @@ const (
 	linkQueue = 2 * time.Millisecond
 
 	// pathShare is how much of what a full path carried is then used for moves, while there are clients.
-	pathShare = 0.85
+	pathShare = 0.8
 
 	// While a path carries all that is allowed, its limit grows in each window: quickly until it has been full,
 	// and from then on slowly, after a rest of so many windows.
-	firstGrowth, laterGrowth = 1.1, 1.01
-	restWindows              = 60
+	firstGrowth, laterGrowth = 1.1, 1.02
+	restWindows              = 120
 )
 
 // A path is what one direction of a node's moves passes through: its link and its disk. Nothing
