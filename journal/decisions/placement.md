@@ -5,7 +5,7 @@ its leaders and its hot spots then fall on few nodes.
 
 **Kept: few peers.** Any three nodes is `c72d67d`. In a cluster of over 12, a range's three replicas move together, to
 nodes that already share ranges ([planner.md](planner.md)), and every move for balance prefers the range that makes the
-fewest new peers. There is no table of copysets: the sets are read off the ranges, so a new planner needs no memory.
+fewest new peers. There is no table of copysets: the sets are read off the ranges, so a new planner needs no memory. That did not survive real failures, and [a list](listed-copysets.md) came later.
 
 ## On 25 machines
 Cloud VMs of 6 cores, at the `full` run's rates for each starting node, with the hot range and every answer checked.

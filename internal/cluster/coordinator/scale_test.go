@@ -45,44 +45,63 @@ func surveys(nodes, count int) ([][]byte, *rangemap.Map) {
 	return encoded, all
 }
 
-// BenchmarkNewPlannerOfAThousandNodes reports how long a new coordinator takes to start, to absorb
-// every node's survey, and then for one pass and one status.
+// BenchmarkNewPlannerOfAThousandNodes has a coordinator take over as 600 nodes with a million ranges grow to 1,000. It
+// works on one core, and its clock goes by the time that it takes. Each node reports once a second, and sends its survey when asked.
 func BenchmarkNewPlannerOfAThousandNodes(b *testing.B) {
-	const nodes, count = 1000, 1_000_000
-	encoded, all := surveys(nodes, count)
+	const old, nodes, count = 600, 1000, 1_000_000
+	encoded, all := surveys(old, count)
 	list := membership.Alone(7, membership.Member{ID: 1, Token: 1})
 	for id := 2; id <= nodes; id++ {
 		list.Register(membership.Token(id), membership.Contact{Addr: fmt.Sprint(id)})
 	}
 	for b.Loop() {
-		r := &rig{now: clock.Time(time.Hour), stored: map[string][]byte{}}
-		timed := func(unit string, f func()) {
-			began := time.Now()
-			f()
-			b.ReportMetric(float64(time.Since(began).Milliseconds()), unit)
-		}
+		r, began := &rig{stored: map[string][]byte{}}, time.Now()
 		var err error
-		timed("ms/start", func() {
-			r.Coordinator, err = Start(b.Context(), Config{Self: 1, Env: env{r}, RangeMap: all, History: new(History), Log: slog.New(slog.DiscardHandler), MemberList: list})
-		})
+		r.Coordinator, err = Start(b.Context(), Config{Self: 1, Env: realTime{env{r}}, RangeMap: all, History: new(History), Log: slog.New(slog.DiscardHandler), MemberList: list})
 		if err != nil {
 			b.Fatal(err)
 		}
-		timed("ms/surveys", func() {
-			for _, survey := range encoded {
-				var in report.Report
-				in.Read(codec.NewReader(survey))
-				in.Surveyed = r.tenure
-				r.Report(in)
+		started, told := time.Now(), make([]report.Tenure, nodes)
+		type survey struct {
+			node int
+			at   time.Time
+		}
+		var asked []survey
+		var longestWait, firstMove time.Duration
+		for turn := 0; !r.warm; turn++ {
+			due := started.Add(time.Duration(turn) * report.Interval / nodes)
+			longestWait = max(longestWait, time.Since(due))
+			time.Sleep(time.Until(due))
+			senders := []int{turn % nodes}
+			for ; len(asked) > 0 && asked[0].at.Before(due); asked = asked[1:] {
+				senders = append(senders, asked[0].node)
 			}
-		})
-		timed("ms/plan", func() { r.Plan() })
-		timed("ms/status", func() { _, err = r.Status(b.Context()) })
-		if err != nil {
-			b.Fatal(err)
+			for k, i := range senders {
+				in := report.Report{Node: ranges.NodeID(i + 1), Run: 1, MemberList: 1 << 60, RangeMap: rangemap.SystemOnly()}
+				if k > 0 && i < old {
+					in.Read(codec.NewReader(encoded[i]))
+				}
+				if k > 0 || r.nodes[in.Node].surveyed {
+					in.Surveyed = told[i]
+				}
+				in.Counts.Replicas = r.planner.Totals(in.Node).Replicas
+				if tenure := r.Report(in).Tenure; tenure != told[i] {
+					told[i], asked = tenure, append(asked, survey{i, time.Now().Add(50 * time.Millisecond)})
+				}
+			}
+			if turn%100 == 0 && len(r.Plan()) > 0 && firstMove == 0 {
+				firstMove = time.Since(began)
+			}
 		}
+		b.ReportMetric(started.Sub(began).Seconds(), "s/start")
+		b.ReportMetric(firstMove.Seconds(), "s/first-move")
+		b.ReportMetric(longestWait.Seconds(), "s/longest-wait")
 	}
 }
+
+type realTime struct{ env }
+
+func (realTime) Now() clock.Time { return clock.Now() }
 
 func TestANewPlannerTakesSurveysInTurnsAndMovesMeanwhile(t *testing.T) {
 	const nodes, count = 30, 3000

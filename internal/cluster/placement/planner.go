@@ -297,6 +297,7 @@ func (p *Planner) PlanEarly(now clock.Time, allHeard bool) []Operation {
 		}
 	})
 	if allHeard && p.Complete() && !p.paused {
+		p.visits = max(p.visits, visitsPerPlan*(len(p.nodes)/128)) // The reports need the time more.
 		p.watchPending()
 		p.serve(draining, p.replace)
 		p.mendStrays()

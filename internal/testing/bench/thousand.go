@@ -68,7 +68,7 @@ func (r *rig) thousand(ctx context.Context, report *Report) error {
 	r.followLoad(nil)
 	r.loop.Stop()
 	tenth := random[:len(random)/10]
-	grown, err = r.settle(ctx, "evening out")
+	grown, _, err = r.awaitEven(ctx, goal{live: r.spec.NodesEnd, Timing: Timing{EvenTimeout: r.spec.EvenTimeout}})
 	if err != nil {
 		return err
 	}
