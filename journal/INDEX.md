@@ -3,6 +3,8 @@
 Written by `go run ./tools/journal`.
 
 ## Decisions
+- [A lost zone is waited for, and a growth goes on beside it](decisions/a-lost-zone.md)
+- [A planner for a million ranges, and moves that follow the CPU](decisions/a-planner-for-a-million.md)
 - [Admission control: credits](decisions/admission.md)
 - [Backup and restore](decisions/backup.md)
 - [Telling a follower that is behind from one that is stuck](decisions/behind-or-stuck.md)
@@ -40,6 +42,7 @@ Written by `go run ./tools/journal`.
 - [A node tells a client all that it leads](decisions/leads.md)
 - [Pacing snapshots by a learned baseline](decisions/learned-pace.md)
 - [One ledger on each node](decisions/ledger.md)
+- [Copysets are listed, and a range that is on none is mended](decisions/listed-copysets.md)
 - [Liveness and leases without per-range traffic](decisions/liveness.md)
 - [Splitting for load only where that divides it](decisions/load-splits.md)
 - [Damage to the Raft log, and moving a large one](decisions/log-damage.md)
