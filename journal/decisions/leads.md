@@ -6,7 +6,7 @@ Each of those clients also found each moved leader by a refusal of its own.
 
 ## The design
 When a client lacks a range's clock, or is redirected, it also asks the node for the term and the clock of every range that it leads. That takes about four bytes for each, and no call waits for it.
-The client asks again after 15 s if its writes rely on the list, and every 1.5 s while the lists bring newer terms. The node reads its leases off the loop, at most ten times a second.
+The client asks again after 15 s if its writes rely on the list, and every second while the lists bring newer terms. The node reads its leases off the loop, at most ten times a second.
 
 No write applies twice whatever its stamp, so only availability is at stake. No stored format changes, and no wall clock is read.
 A listed clock is the leader's estimate, but at most 30 s beyond the range's last entry, and lasts for 30 s. So it is never further ahead of a restarted range than other stamps.
@@ -19,11 +19,13 @@ A listed clock is the leader's estimate, but at most 30 s beyond the range's las
 | Readings that last for longer | They do nothing for a client that has just started |
 
 ## Measured
-`bench crowd` with 20 clients, each as busy as one of 1,000, on four cores: 3 → 5 nodes, 4,400 ranges, 90 s with a cold start and a restart of all clients. One run each. No request failed.
+`bench crowd` with 20 clients in the first row and 10 in the others, each as busy as one of 1,000, on four cores: 3 → 5 nodes, 4,400 ranges, counted during the moves, in which all clients restart. One run each, unless it says otherwise. No request failed.
 
 | % of writes | Asked first | Repeated | In all |
 |---|---|---|---|
 | A list after each redirection (`8d723cc1`) | 0.99 | 1.74 | 2.73 |
+| And every 1.5 s until one has no news (`8ed89ae5`; two runs) | 1.10; 0.79 | 1.24; 1.24 | 2.34; 2.02 |
+| Every second until four have none, and one from each node that a writer reads from | 0.56 | 0.85 | **1.40** |
 
 A run with 100 clients and ten nodes was more than four cores could carry, and says nothing. The run with 1,000 is owed.
 

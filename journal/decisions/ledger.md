@@ -31,11 +31,14 @@ All runs had four cores of a busy machine for nodes and load together, and were 
 | Change | Run | Before | After |
 |---|---|---|---|
 | Credit by range | A range takes all credit, and another makes a call at once | It waited 200 ms or more | It does not wait |
+| Headway | A client at 21,000 requests a second is stopped for 3 s. The nodes are the same | 32,973 refusals, with the client of 0.2.0 | None |
 | Booking | 800 open puts of 1 MiB, against 4 | A tenth was the test's limit | 146 a second, against 160 |
 | Booking | 100 such writers, on nodes of 128 MiB | 115 to 143 MiB, and up to 180 when starved | 91 to 107 MiB |
 | Credit by kind | `bench surge` at 1.6 times the peak, two writes to each read | Reads waited as long as writes | Read p50 7 ms, write p50 98 ms |
 
 `overload-many-clients`, `-redis`, `-retries` and `-large-values` of `tools/check` passed, with no write in doubt. The last had a gap of 4.7 s, where 5 are allowed.
+`bench failover` met its limits with four nodes and 11,500 requests a second. `bench starve` was not run to its end.
+The two tests of a range that falls silent passed 200 times each, under the race detector on a busy core.
 
 ## How deep the queue may be
 Credit at first allowed what was answered in 50 ms and the pool, which shrank once most calls took 100 ms, but not below what was served in 100 ms (`5f23d466`). With that build, 12 → 20 nodes of 4 cores

@@ -17,13 +17,15 @@ const (
 	// Leads that writes rely on are renewed when half of their time is over.
 	renewLeadsAfter = wire.LeadsLast / 2
 
-	// A node that is gaining ranges is asked this often.
-	gainingLeadsAfter = 1500 * time.Millisecond
+	// A node that is gaining ranges is asked this often, until so many lists in a row have had no news. Leaders move in bursts.
+	gainingLeadsAfter = time.Second
+	listsWithoutNews  = 4
 )
 
 // nodeLeads is what one node has last said that it leads.
 type nodeLeads struct {
-	gaining atomic.Bool // Its latest leads had news.
+	gaining atomic.Int32 // How many more lists to ask for.
+	begun   atomic.Bool  // It has been asked.
 
 	mu       sync.Mutex
 	leads    wire.Leads // For the ranges whose routes have been learned since.
@@ -37,8 +39,10 @@ func (c *call) followLeads(t target) {
 	why, refused := c.lastErr.(refusal)
 	if refused && why.node != t.node.id && (why.code == wire.NotLeader || why.code == wire.WrongRange) {
 		c.router.askLeads(t, gainingLeadsAfter, clock.Now())
-	} else if t.node.leads.gaining.Load() && c.lastErr == nil {
+	} else if t.node.leads.gaining.Load() > 0 && c.lastErr == nil {
 		c.router.askLeads(t, gainingLeadsAfter, c.since)
+	} else if !t.node.leads.begun.Load() && c.router.writes.Load() {
+		c.router.askLeads(t, renewLeadsAfter, clock.Now()) // A write will come to this node too.
 	}
 }
 
@@ -59,6 +63,7 @@ func (c *call) stampFromLeads(t target, due bool) (mustAsk bool) {
 	if !due {
 		return false
 	}
+	c.router.writes.Store(true)
 	lead, found := leads.Find(c.home.id)
 	c.home.mu.Lock()
 	defer c.home.mu.Unlock()
@@ -77,6 +82,8 @@ func (r *Router) askLeads(t target, within time.Duration, now clock.Time) {
 		return
 	}
 	l.askedAt = now
+	l.begun.Store(true)
+	l.gaining.Store(max(l.gaining.Load()-1, 0))
 	t.conn.AskLeads(func(leads wire.Leads) { go r.learnLeads(t.node, leads, now) })
 }
 
@@ -92,7 +99,9 @@ func (r *Router) learnLeads(of *node, leads wire.Leads, asked clock.Time) {
 			resumeAll(freed)
 		}
 	}
-	of.leads.gaining.Store(gaining)
+	if gaining {
+		of.leads.gaining.Store(listsWithoutNews)
+	}
 }
 
 // hearLead returns what learn does.

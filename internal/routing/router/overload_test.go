@@ -297,10 +297,14 @@ func TestAWriteThatGetsCreditTooLateBlamesItsDeadline(t *testing.T) {
 func TestNewCallsToASilentRangeWaitUnsent(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3, "m")
-	var arrived atomic.Int64
+	var arrived [4]atomic.Int64 // First attempts, by node. On a busy machine n1 can seem silent, and calls then use the others' credit.
+	var seen sync.Map
 	var answering atomic.Bool
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		arrived.Add(1)
+	c.Intercept(func(node ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		_, retried := seen.LoadOrStore(call.Request.ID, true)
+		if !retried && string(call.Request.Key) == "a" {
+			arrived[node].Add(1)
+		}
 		return string(call.Request.Key) == "a" && !answering.Load()
 	})
 	begin(r, increment("a"), 0)
@@ -311,9 +315,13 @@ func TestNewCallsToASilentRangeWaitUnsent(t *testing.T) {
 	for range calls {
 		_, last = begin(r, increment("a"), 0)
 	}
-	mustDo(t, r, increment("z"))                                                                                          // It arrives behind all that were sent.
-	if n := admission.Cost(arrived.Load() - 2); n*admission.WriteCost > 16*admission.AssumedPortion+admission.WriteCost { // A node's whole pool.
-		t.Errorf("%d calls were sent", n)
+	mustDo(t, r, increment("z")) // It arrives behind all that were sent.
+	// A whole pool, what z has earned, and a call for each goroutine that sends.
+	const credit = int64(16*admission.AssumedPortion/admission.WriteCost) + 4
+	for node := range arrived {
+		if n := arrived[node].Load(); n > credit {
+			t.Errorf("%d calls were sent", n)
+		}
 	}
 	answering.Store(true)
 	if err := <-last; err != nil && !errors.Is(err, ErrOverloaded) {
