@@ -88,3 +88,19 @@ two would bound a closed loop at 8,000 sends a second, and would only add delay 
 - *Reading the clock is dear for the client.* It is a real system call, but 2% of the benchmark. The router's time goes to cache misses on a range's state and on its index.
 - The router still allocates one call for each request. Timers, queues and late answers may all refer to a call after it has ended, so reusing calls would need
   reference counts, for a gain that we put at 5% of the client's CPU.
+
+## The round trip comes back, as one line of the rule
+The [main job](../measurements/quarter.md) showed what the choice of five costs with 12 nodes. By the rule, each of four clients sent to each node every 0.6 ms, however congested the network was, and each frame brought one of answers.
+So a connection's sends are half a round trip apart, between 0.5 and 2 ms. The trip is the kernel's smoothed one, which rises when packets queue. The least trip, which the spacer used, does not.
+
+Three nodes and a client shared 4 cores with a small tunnel that delayed each packet by 1.5 ms, at 7,000 writes and 45,000 reads a second. Two alternating runs of 8 s, on a busy machine:
+
+| | Before | With it |
+|---|---|---|
+| Packets a second | 20,972; 18,765 | 12,411; 11,812 |
+| The nodes' cores; the tunnel's | 1.86, 1.83; 0.51, 0.48 | 1.56, 1.54; 0.44, 0.43 |
+| Write p50; p99, ms | 13.3, 13.3; 31.9, 24.7 | 12.0, 13.1; 27.9, 26.0 |
+| Read p50; p99 | 6.5, 6.5; 18.7, 14.1 | 6.4, 7.0; 17.3, 17.3 |
+
+On loopback, `BenchmarkSteadyLoad` and `BenchmarkClosedLoop` made as many sends as before, within the noise.
+**The cost,** by arithmetic: on a long link whose packets are cheap, a busy client's mean request waits for a quarter of a trip, and at most 1 ms. A closed loop of 256 callers or more may lose a third of its rate at a trip of 4 ms.

@@ -6,3 +6,69 @@ microseconds, and no host or tunnel takes a node's time.
 
 **With one sync, the steady path, several loops, the ledger and weights, does a node of 4 shared cores hold the reference load through a growth? If not, where do its slow writes wait?**
 The smallest cluster that has the reference case's peers and load for each node is 12 → 20, with four load machines of 8 cores.
+
+## The first run: it still tipped over
+`fcd82e18` had one sync, the steady path, several loops, the ledger and copysets, but neither weights nor followers' credit. One run, with no wrong answer.
+
+| | Drover | The floor |
+|---|---|---|
+| Failed requests; refused attempts | **61,432; 2.65 million** | |
+| Longest stall | **12 s** | |
+| Write p50; p99 (Drover's is the median second's), ms | 18.6; 54 | 10; 24 to 27 |
+| Verdicts of "slow" | 105 | |
+| A node's cores, of 12 nodes; of 20 | 1.7 to 2.2; 1.2 to 1.7. Release 0.2.0 took 1.5 | |
+| Moves | The least 21,000 in 75 s, then 3,000 more before it was even, and more after that | |
+
+The rest comes from each node's metrics every 2 s, and two profiles of 10 s on each old node. Times count from the first sample: the load began at 10 s, and the new nodes joined at 135.
+
+### The causes, in order of harm
+1. **Four nodes passed leaders round among themselves,** from 137 to 168 s. That had 37,000 of the failures, and the longest stalls. Within 7 s of the join all four were called slow, by counts that included the eight idle newcomers.
+   Each then gained up to 460 leaders a second and lost them again, with up to 250 campaigns a second. We infer that they share most of their ranges, so each had only the others as heirs.
+   The moves converged on them too: for a while three of them lost 64 to 102 replicas a second, and the others 3. That is probably the rule for a range with two slow nodes.
+2. **Shedding cascaded before any move.** A node at its limit gave away all of its 2,400 leaders within 2 to 4 s. Its heirs then led up to 3,400, and fell next. Up to 8 of 12 nodes counted as slow, and leaders changed about 55,000 times in two minutes.
+3. **Heirs were cold.** A follower cached no rows. Reads that missed took 27% of all CPU, and warming 4% more. Nodes made up to 18,000 reads of files a second. A sixth of a miss went into allocating for Pebble's cache, which was still growing.
+4. **Credit ratcheted down.** Nodes refused only about 19,000 calls. The others were refused in the clients, for lack of credit, which fell to 6 to 20% whenever writes took about 100 ms.
+   The hot range's leader also led some 2,400 others, and fell behind. 24,000 requests that were due from 43 to 51 s failed. The same node had served 56,000 writes a second when it led little else.
+
+### Where a slow write waits
+For a core. These are the old nodes' intervals from 70 to 135 s, ranked by the mean time of a write at the node:
+
+| Rank | Write, ms | Sync, as the loop sees it | The two loops, busy | The node's cores | Idle | Stolen | Reads of files a second |
+|---|---|---|---|---|---|---|---|
+| Best quarter | 11 | 1.2 | 1.26 | 1.55 | 1.01 | 0.22 | 2,200 |
+| Second | 16 | 1.7 | 1.46 | 1.70 | 0.85 | 0.27 | 2,700 |
+| Third | 22 | 2.3 | 1.60 | 1.81 | 0.72 | 0.33 | 3,400 |
+| 75 to 90% | 33 | 3.3 | 1.62 | 1.81 | 0.61 | 0.59 | 3,600 |
+| Worst 3% | 114 | 8.1 | 1.85 | 2.02 | 0.54 | 0.51 | 4,100 |
+
+- **Half an idle core is not room.** Nodes that were far behind got 2.0 to 2.3 cores, and their machines still counted 0.5 to 0.6 as idle. The tunnels took about one, and some hosts 1.5.
+- **The loops were on a core for only about 0.5 s of their 1.6 busy ones.** These data do not say whether they waited for the kernel, for Go's scheduler or for each other.
+- The disk is not the limit: a sync took 0.5 to 0.7 ms as soon as a node led nothing.
+- The network has a tail of its own. With 20 nodes a read took its node 0.1 ms on average, and its client 3.5 at the median and 12 at p99.
+
+| Share of the nodes' CPU | Before | During the moves |
+|---|---|---|
+| The loops, with their sends | 30% | 35% |
+| Reads that missed, and warming | 30% | 18% |
+| Clients' connections, with the reads that hit | 11% | 10% |
+| Flushes and compactions | 10% | 11% |
+| The committer | 7% | 8% |
+| Sending snapshots | | 3% |
+
+*Wrong guesses:* that the hot range was the one that stalled, since the first failure was there; and that the failures came mostly before the moves.
+
+### What was done about cold heirs and packets
+Each was measured alone, on one busy machine.
+
+| Change | Measure | Before | After | |
+|---|---|---|---|---|
+| Followers cache their writes while the row cache has room (`49617a43`) | Three nodes with 580 MB. Reads of files in the 17 s from a pause of one; misses of Pebble's cache; CPU seconds | 54,100; 168,000; 21.3 | 4,100; 7,600; 18.6 | Kept. One pair of runs, side by side. Latency did not change there |
+| Its cost | CPU seconds of the preload; of 16 calm seconds; the nodes' memory, GB | 35.1; 18.0; 3.2 | 37.9; 18.1; 4.5 | |
+| [A client sends twice in a round trip](../decisions/client-sending.md) (`0db1aff0`) | Packets a second; the nodes' cores | 19,900; 1.85 | 12,100; 1.55 | Kept |
+| Rests of up to 1 ms that a sync does not end, and a spare loop only after 2 ms | The same rig, two runs each: the nodes' cores; write p50, ms | 1.78, 1.73; 10.8, 9.0 | 1.44, 1.41; 12.8, 9.9 | Not kept: three constants, which trade latency for CPU. A node that is short of CPU has long rounds anyway |
+
+**The first helps only while a node's data fits its row cache,** which is three eighths of `--memory`. It does in this run, and will not in `full`. With one to three times that much data the cache also fills sooner, and a full cache warms no successor.
+So a miss must still get cheaper, or leaders must move slowly.
+
+### What the next run should collect
+Each thread's time on and waiting for a core (`schedstat`), TCP segments, the buckets of the nodes' histograms, the planner's events, and 2 s of Go's execution trace at the start and during the moves.
