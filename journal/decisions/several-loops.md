@@ -27,6 +27,20 @@ Only the second was built, so the first column is reasoning. What decided it is 
 
 The shard pool is gone, with its estimate of a visit's cost, its spin and `Env.Spread`.
 
+## Figures
+Three nodes with 8 processors each, 8,000 ranges, values of 256 bytes and data in memory, on 32 cores that other work crowded. Each figure is one run of 3 or 4 s, in thousands of writes a second. No build here has the steady path.
+
+| Driver | Before | Four loops |
+|---|---|---|
+| `bench peak`, 4,096 callers, against `d2d8ada0` | 114 | 115 |
+| A plain driver, 4,096 callers, against 0.2.0 | 59, 111 | 156, 192; with the machine fuller, 83, 90, 130 |
+| The same, 16,384 callers | 130 | 270 |
+
+**These prove no gain:** the machine had 44 to 122 runnable threads in the runs of 0.2.0, and 8 to 25 in the best of the others. With three nodes and their load all on four cores, where no core is spare,
+the loops made 53,000 writes a second and the pool 57,000.
+
+On twelve VMs of 4 cores, a node's two loops were in rounds for about 1.5 s of each second, and on a core for 0.6. So most of a round there is waiting, and `strain.Reading.Busy` is not a share of CPU. Nobody has yet traced what it waits for.
+
 ## Wrong guesses
 - **That running alone would be too rare to matter.** In the first build every heartbeat and every round of probes stopped the loops, and so did a limit of 10 ms. With four loops on a crowded machine, they waited for each
   other for 0.77 s of every 3.5, and about 0.4 s more to be scheduled afterwards. Hence the last rule above.
