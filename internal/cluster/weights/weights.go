@@ -2,7 +2,7 @@
 //
 // No delay is slow in itself. A node is late only beside its peers, which cancels a stall that they share. Its weight
 // falls only while they have room: at once if it is a clear outlier, and otherwise slowly. Unless they are grossly late,
-// one node in twenty has a lowered weight at most. See journal/decisions/weights.md.
+// one node in twenty has a lowered weight at most, or for a backlog one in ten. See journal/decisions/weights.md.
 //
 // The package is pure, and a wrong weight costs time, never an answer. A new planner starts with none lowered.
 package weights
@@ -74,6 +74,7 @@ type node struct {
 	peers    []*node         // Those that have measured it,
 	delays   []time.Duration // and what they found.
 	backlogs int             // How many peers find it backlogged.
+	accusing int             // The replicas of those, less the replicas of the others that have measured it.
 	delay    time.Duration   // What most peers find, or zero if too few have measured it.
 
 	lost         float64 // Of its weight.
@@ -125,9 +126,11 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 	}
 	allowed := max(len(nodes)/20, 1)
 	kept := allowed // How many more nodes mild lateness may keep from getting their weight back.
+	// How much more weight backlogs may take. Each lengthens the queues of the nodes that get its leaders, and those would be next.
+	spare := float64(max(len(nodes)/10, 2))
 	for _, n := range nodes {
 		if n.lost > 0 {
-			allowed--
+			allowed, spare = allowed-1, spare-n.lost
 		}
 	}
 	for _, n := range nodes {
@@ -138,7 +141,9 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 		f.room = haveRoom(n.peers, fullDelay) && !w.Overloaded(now)
 		f.allowed = n.lost > 0 || allowed > 0
 		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath))
+		f.relieved = f.backlogged && spare >= 1-n.lost
 		n.weigh(now, elapsed, f)
+		spare -= n.lost - was
 		switch {
 		case was == 0 && n.lost > 0:
 			w.fellAt, allowed = now, allowed-1
@@ -158,7 +163,7 @@ func (w *Weights) measure(reports []Node) []*node {
 		if n == nil {
 			n = new(node)
 		}
-		n.Node, n.peers, n.delays, n.backlogs, n.delay = r, n.peers[:0], n.delays[:0], 0, 0
+		n.Node, n.peers, n.delays, n.backlogs, n.accusing, n.delay = r, n.peers[:0], n.delays[:0], 0, 0, 0
 		nodes[i], byID[r.ID] = n, n
 	}
 	w.nodes = byID
@@ -166,11 +171,14 @@ func (w *Weights) measure(reports []Node) []*node {
 		for _, d := range observer.Delays {
 			if n := byID[d.Node]; n != nil {
 				n.peers, n.delays = append(n.peers, observer), append(n.delays, d.Delay)
+				if !slices.Contains(observer.Slow, n.ID) {
+					n.accusing -= observer.Replicas
+				}
 			}
 		}
 		for _, id := range observer.Slow {
 			if n := byID[id]; n != nil {
-				n.backlogs++
+				n.backlogs, n.accusing = n.backlogs+1, n.accusing+observer.Replicas
 			}
 		}
 	}
@@ -200,12 +208,15 @@ type finding struct {
 	usual                time.Duration
 	late, outlier, gross bool
 	backlogged           bool
+	relieved             bool // It is backlogged, and few enough others have lost weight.
 	room                 bool // Its peers could take its leaders.
 	allowed              bool // Few enough other nodes have lost weight.
 }
 
 func (n *node) compare() (f finding) {
 	f.backlogged = n.Peers > 0 && health.Convicts(n.backlogs, n.Peers) // Until it reports, they may be few of many.
+	// Nodes that have just joined compare the others with each other, and so find every busy one behind.
+	f.backlogged = f.backlogged && n.accusing >= 0
 	peers := slices.DeleteFunc(slices.Clone(n.peers), func(p *node) bool { return p.delay == 0 })
 	slices.SortFunc(peers, func(a, b *node) int { return cmp.Compare(a.delay, b.delay) })
 	// The median goes by replicas, so that nodes which have just joined, and have nothing to do, do not set the standard.
@@ -249,7 +260,7 @@ func (n *node) weigh(now clock.Time, elapsed time.Duration, f finding) {
 		n.outlierSince = 0
 	}
 	switch {
-	case f.backlogged, f.room && f.outlier && now.Sub(n.outlierSince) >= surelyLate:
+	case f.relieved, f.room && f.outlier && now.Sub(n.outlierSince) >= surelyLate:
 		n.lower(now, 1)
 	case f.room && f.allowed && n.lateFor == longLate && now.Sub(n.steppedAt) >= stepGap:
 		n.lower(now, step)

@@ -21,6 +21,7 @@ type mesh struct {
 	replicas []int
 	busy     float64
 	behind   []ranges.NodeID // What all but the last node find backlogged.
+	doubters int             // How many more of the last nodes do not.
 	falls    int
 }
 
@@ -38,7 +39,7 @@ func (m *mesh) run(d time.Duration) (weights []float64) {
 				r.Delays = append(r.Delays, ranges.NodeDelay{Node: ranges.NodeID(j + 1), Delay: time.Duration(max(own, theirs) * 1e6)})
 			}
 		}
-		if i < len(reports)-1 {
+		if i < len(reports)-1-m.doubters {
 			r.Slow = m.behind
 		}
 		reports[i] = r
@@ -96,6 +97,26 @@ func TestAfterBacklogsOnlyOneMildlyLateNodeStaysWithoutWeight(t *testing.T) {
 	if _, sick := m.Of(4); sick {
 		t.Error("mild lateness would move replicas")
 	}
+}
+
+func TestNewcomersDoNotConvictABusyNode(t *testing.T) {
+	m := newMesh(1, 1, 1, 1, 1, 20, 20, 20, 20)
+	m.behind, m.doubters = []ranges.NodeID{9}, 3
+	copy(m.replicas, []int{5, 5, 5, 5, 5})
+	want(t, "while they hold little", m.run(time.Second)[8:], 1)
+	copy(m.replicas, []int{100, 100, 100, 100, 100})
+	want(t, "once they are full", m.run(time.Second)[8:], 0)
+}
+
+func TestBacklogsDoNotCascade(t *testing.T) {
+	m := newMesh(20, 20, 20, 20, 20, 20)
+	for id := range ranges.NodeID(5) {
+		m.behind = append(m.behind, id+1)
+		m.run(time.Second)
+	}
+	want(t, "after one backlog upon another", m.run(tick), 0, 0, 1, 1, 1, 1)
+	m.queuesMs[2] = 500
+	want(t, "with a third node that is grossly late", m.run(2*time.Second), 0, 0, 0, 1, 1, 1)
 }
 
 func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
