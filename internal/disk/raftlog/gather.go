@@ -14,6 +14,7 @@ type Gather struct {
 	groups   []*Group
 	fetches  []*Fetch
 	finished bool
+	newLoss  bool // It has found an entry lost, and Reclaim has yet to stop for that.
 }
 
 // gathered is what a Group has in memory for its relocation. It includes the entries that leave the
@@ -85,8 +86,7 @@ func (a *Gather) Do() {
 	}
 }
 
-// FinishGather takes back a Gather that was done, after which Reclaim can go on. If it has found an entry lost,
-// the replica must learn of that first, since Reclaim writes a placeholder.
+// FinishGather takes back a Gather that was done, after which Reclaim can go on.
 func (l *Log) FinishGather(a *Gather) {
 	a.finished = true
 	for i, g := range a.groups {
@@ -94,7 +94,9 @@ func (l *Log) FinishGather(a *Gather) {
 		for n, e := range f.entries {
 			g.gathered.entries[f.extents[n].start] = e
 		}
-		if _, err := g.FinishFetch(f); err != nil && !errors.Is(err, ErrLostEntry) {
+		if _, err := g.FinishFetch(f); errors.Is(err, ErrLostEntry) {
+			a.newLoss = true
+		} else if err != nil {
 			l.failure = err
 			l.pending.open()
 		}

@@ -52,6 +52,10 @@ func (l *Log) Reclaim(allow Truncator) Reclaimed {
 	if l.gather != nil && !l.gather.finished {
 		return Reclaimed{}
 	}
+	if l.gather != nil && l.gather.newLoss {
+		l.gather.newLoss = false
+		return Reclaimed{More: true} // The replica must learn of the loss before a placeholder is written.
+	}
 	for budget := reclaimBudget; l.overdue(); budget-- {
 		oldest := l.segments[0]
 		// A frame may hold one piece, plus as many relocated bytes as callers have appended to it.
