@@ -27,7 +27,7 @@ In 91053976, with memory short, a node that had just woken from a pause refused 
 **At `8a774bed`,** four of the 50,000 seeds from 93000001 failed, none by a wrong answer. In 93002874, 93023840 and 93024467 the range changed its leader once or more amid faults, and the next leader came too late; that is from a glance at their traces. 93042749 was not traced.
 
 **With slow clocks among the faults,** at `6339ee26`, 9,000 seeds and 3,000 disasters passed, and one of 2,000 runs with copied disks did not. In seed 881 a leader's disk stalled while its clock ran at a tenth of its speed.
-It goes by that clock in noticing a stall, so it asked for support for 5 s more, and one follower that had missed an append could not make a majority. No fix was tried: followers would have to judge the stall themselves.
+It goes by that clock in noticing a stall, so it asked for support for 5 s more, and one follower that had missed an append could not make a majority. That is [mended](slow-clock-hides-a-leaders-trouble.md).
 The three seeds that failed at `292dc0cd` are [mended](../decisions/behind-or-stuck.md#three-seeds-that-failed-by-silence).
 
-**Test.** The scripts `mute_node_overtakes_a_slower_voter` and `stalled_leader_has_a_slow_clock`, which are expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.
+**Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.

@@ -92,7 +92,17 @@ func (t *Tracker) compare(now clock.Time) {
 }
 
 // Slow reports whether this node finds p slow, or did a moment ago.
-func (p *Peer) Slow() bool { return p.delays.Speed() != health.Prompt }
+func (p *Peer) Slow() bool { return p.speed() != health.Prompt }
+
+func (p *Peer) speed() health.Speed {
+	if p.pace.lags() {
+		return max(p.delays.Speed(), health.Slow)
+	}
+	return p.delays.Speed()
+}
+
+// behind reports whether p cannot be left to give up its leaderships by itself.
+func (p *Peer) behind(now clock.Time) bool { return p.delays.Behind(now) || p.pace.lags() }
 
 // Accuses reports whether p has said that it finds this node slow.
 func (p *Peer) Accuses() bool { return p.last.Finds >= health.Slow }
@@ -100,9 +110,12 @@ func (p *Peer) Accuses() bool { return p.last.Finds >= health.Slow }
 // Shuns reports whether p has said that it lets its support for this node run out.
 func (p *Peer) Shuns() bool { return p.last.Finds == health.Backlogged }
 
+// Disowns reports whether p has said that it finds this node slow, and gives it no support.
+func (p *Peer) Disowns() bool { return p.Accuses() && p.last.Epoch == 0 }
+
 // Shunned reports whether this node lets its support for p run out.
 func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
-	if !p.delays.Behind(now) {
+	if !p.behind(now) {
 		return false
 	}
 	t.mu.Lock()
@@ -117,9 +130,9 @@ func (p *Peer) hears() bool { return p.Answers() || p.Accuses() }
 // Finding returns what this node's heartbeats tell p of its speed.
 func (t *Tracker) Finding(p *Peer, now clock.Time) health.Speed {
 	if t.Shunned(p, now) {
-		return p.delays.Speed()
+		return p.speed()
 	}
-	return min(p.delays.Speed(), health.Slow)
+	return min(p.speed(), health.Slow)
 }
 
 // Pardon has this node support p for a while, however slow it is. Support that has ended
@@ -127,7 +140,7 @@ func (t *Tracker) Finding(p *Peer, now clock.Time) health.Speed {
 func (t *Tracker) Pardon(p *Peer, now clock.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.delays.Behind(now) && !p.pardon.Holds(now) {
+	if p.behind(now) && !p.pardon.Holds(now) {
 		p.pardon.Begin(now)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
@@ -114,9 +115,10 @@ func (r *Replica) sendRaftHeartbeat(f *view.Follower) {
 	}
 }
 
-// reassure sends a Raft heartbeat to a follower that is not sure that it has a leader.
+// reassure sends a Raft heartbeat to a follower that is not sure that it has a leader. One whose
+// node has ended its support on purpose gets none: it would end each campaign before the votes arrive.
 func (r *Replica) reassure(id ranges.ReplicaID) {
-	if f := r.lead.follower(id); f != nil {
+	if f := r.lead.follower(id); f != nil && (!f.Peer.Disowns() || mutant.On("disowned-leader-reassures")) {
 		r.sendRaftHeartbeat(f)
 	}
 }
