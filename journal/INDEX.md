@@ -450,6 +450,7 @@ Written by `go run ./tools/journal`.
 - [A very busy range that falls silent holds up its neighbours for a second](bugs/silent-range-takes-the-credit.md)
 - [A slow backup gave up although no range was down](bugs/slow-backup-gives-up.md)
 - [A slow backup took far over a minute to give up on a range that was down](bugs/slow-backup-is-slow-to-give-up.md)
+- [A leader with a slow clock noticed its own troubles too late](bugs/slow-clock-hides-a-leaders-trouble.md)
 - [The second sync made slow disks count as stalled](bugs/slow-disk-counts-as-stalled.md)
 - [With one node dead and slow disks, a light client was refused as overload](bugs/slow-disk-taken-for-overload.md)
 - [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
