@@ -169,6 +169,15 @@ func TestAQueueThatIsFarTooLongIsNoticedSooner(t *testing.T) {
 	}
 }
 
+func TestASlowObserverShunsNobody(t *testing.T) {
+	b := bystander{own: Commits{Slow: true}}
+	for queue := 150; queue < 900; queue += 150 {
+		if got := b.window(queue, 1, 1); got != Prompt {
+			t.Errorf("at %d ms the peer is %v", queue, got)
+		}
+	}
+}
+
 func TestAnObserversOverloadEndsNoShunning(t *testing.T) {
 	var b bystander
 	b.window(150, 1, 1)

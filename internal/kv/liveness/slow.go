@@ -67,7 +67,7 @@ func (t *Tracker) compare(now clock.Time) {
 	if now.Sub(t.comparedAt) < Interval/2 {
 		return // This interval was cut short, and has too few probes.
 	}
-	subjects, sharing, observers, accusers := t.subjects[:0], 0, 0, 0
+	subjects, accusers := t.subjects[:0], 0
 	for _, p := range t.order {
 		if p.shared == 0 || !p.HeardLately(now) {
 			p.delays, p.last.Finds = health.Delays{}, health.Prompt
@@ -78,17 +78,30 @@ func (t *Tracker) compare(now clock.Time) {
 			subjects[len(subjects)-1].HeardAt = now
 		}
 		t.reprobe = t.reprobe || p.delays.Owed() // The probe may have been lost.
-		sharing++
 		if p.Accuses() {
 			accusers++
 		}
-		if p.last.Finds != health.Prompt {
-			observers++
+	}
+	t.subjects = subjects
+	t.accused, t.slow = accusers > 0, t.most(func(p *Peer) bool { return p.last.Finds != health.Prompt })
+	t.Commits.Slow = t.slow
+	health.Compare(t.comparedAt, now, subjects, &t.Commits)
+	t.comparedAt = now
+}
+
+// most reports whether most peers find a fault with this node, also if each counts by the ranges that it shares.
+// Nodes that have just joined compare the others with each other, and so find every busy one slow.
+func (t *Tracker) most(finds func(*Peer) bool) bool {
+	observers, theirs, all := 0, 0, 0
+	for _, p := range t.order {
+		if p.shared > 0 && finds(p) {
+			observers, theirs = observers+1, theirs+p.shared
 		}
 	}
-	health.Compare(t.comparedAt, now, subjects, &t.Commits)
-	t.subjects, t.comparedAt = subjects, now
-	t.accused, t.slow = accusers > 0, health.Convicts(observers, sharing)
+	for _, s := range t.subjects {
+		all += s.Weight
+	}
+	return health.Convicts(observers, len(t.subjects)) && 2*theirs >= all
 }
 
 // Slow reports whether this node finds p slow, or did a moment ago.
@@ -152,12 +165,4 @@ func (t *Tracker) Slow() bool { return t.slow }
 func (t *Tracker) Accused() bool { return t.accused }
 
 // ShunnedByMost reports whether most of its peers have said that they shun this node.
-func (t *Tracker) ShunnedByMost() bool {
-	shunning := 0
-	for _, p := range t.order {
-		if p.shared > 0 && p.Shuns() {
-			shunning++
-		}
-	}
-	return health.Convicts(shunning, len(t.subjects))
-}
+func (t *Tracker) ShunnedByMost() bool { return t.most((*Peer).Shuns) }
