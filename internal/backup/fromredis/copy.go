@@ -74,27 +74,32 @@ func (m Misfits) String() string {
 
 // Run looks at every key before it writes any.
 func (c Copy) Run(ctx context.Context) (Result, error) {
+	defer context.AfterFunc(ctx, func() { c.From.Close() })() // The library heeds only deadlines while it awaits a reply.
 	shard, others, err := c.From.extent(ctx)
 	if err != nil {
-		return Result{}, fmt.Errorf("%s: %w", c.From.Name, err)
+		return Result{}, fmt.Errorf("%s: %w", c.From.Name, cmp.Or(ctx.Err(), err))
 	}
 	if err := c.mayBegin(ctx, shard); err != nil {
 		return Result{}, err
 	}
-	total, misfits := int64(0), Misfits{}
+	seen, misfits := job.Progress{Stage: "looking at the keys"}, Misfits{}
+	c.Report(seen) // A stage's rate counts from its first report.
 	err = c.From.walk(ctx, false, func(page []entry) error {
 		_, bytes := misfits.sift(page)
-		total += bytes
-		c.Report(job.Progress{Stage: "looking at the keys", Done: total})
+		seen.Done += bytes
+		c.Report(seen)
 		return nil
 	})
 	if err != nil {
-		return Result{}, fmt.Errorf("%s: %w; nothing was written", c.From.Name, err)
+		return Result{}, fmt.Errorf("%s: %w; nothing was written", c.From.Name, cmp.Or(ctx.Err(), err))
 	} else if len(misfits) > 0 && !c.SkipUnsupported {
 		return Result{}, fmt.Errorf("%s has keys that Drover cannot hold (%v), so nothing was written; --skip-unsupported copies the rest", c.From.Name, misfits)
 	}
-	result, err := c.load(ctx, total)
+	result, err := c.load(ctx, seen.Done)
 	if err != nil {
+		if ctx.Err() != nil {
+			err = errors.New("interrupted")
+		}
 		return Result{}, fmt.Errorf("%w; the copy is unfinished, and the same command with --add finishes it", err)
 	}
 	result.OtherDatabases = others
@@ -116,6 +121,7 @@ func (c Copy) mayBegin(ctx context.Context, shard bool) error {
 func (c Copy) load(ctx context.Context, total int64) (Result, error) {
 	var mu sync.Mutex
 	result, progress := Result{LeftOut: Misfits{}}, job.Progress{Stage: "copying", Total: total}
+	c.Report(progress)
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(pagesInFlight)
 	err := c.From.walk(ctx, true, func(page []entry) error {

@@ -22,10 +22,13 @@ const (
 	forever   = -1 // As PTTL says it.
 )
 
+var errRestarted = errors.New("the source has restarted, or another server has taken its place")
+
 // A Source is a running server: Redis, Valkey, or Drover of any age.
 type Source struct {
-	Name string // Its URL, without the password.
-	db   *redis.Client
+	Name  string // Its URL, without the password.
+	db    *redis.Client
+	runID string // Of the process that extent asked. Drover has none, and needs none: it refuses a cursor that it does not know.
 }
 
 type entry struct {
@@ -52,6 +55,12 @@ func Open(text string) (*Source, error) {
 	}
 	logging.Disable() // Every failure is also returned.
 	options.Password = cmp.Or(options.Password, os.Getenv("REDISCLI_AUTH"))
+	if _, hasColon := u.User.Password(); u.User != nil && !hasColon {
+		u.User = url.User("xxxxx")
+		if options.Password == "" { // A lone word is the password, as for redis-cli.
+			options.Username, options.Password = "", options.Username
+		}
+	}
 	options.Protocol, options.ReadTimeout, options.ContextTimeoutEnabled = 2, cmp.Or(options.ReadTimeout, 30*time.Second), true
 	return &Source{Name: u.Redacted(), db: redis.NewClient(options)}, nil
 }
@@ -63,6 +72,9 @@ func (s *Source) Close() error { return s.db.Close() }
 func (s *Source) extent(ctx context.Context) (shard bool, others []string, err error) {
 	info, err := s.db.Info(ctx).Result()
 	for line := range strings.Lines(info) {
+		if id, ok := strings.CutPrefix(line, "run_id:"); ok {
+			s.runID = strings.TrimSpace(id)
+		}
 		if name, _, isDB := strings.Cut(line, ":keys="); isDB && name != fmt.Sprint("db", s.db.Options().DB) {
 			others = append(others, name)
 		}
@@ -89,11 +101,27 @@ func (s *Source) walk(ctx context.Context, values bool, visit func([]entry) erro
 				page, err = page[n:], visit(page[:n])
 			}
 		}
+		if err == nil {
+			err = s.checkRun(ctx)
+		}
 		if err != nil || next == 0 {
 			return err
 		}
 		cursor = next
 	}
+}
+
+// checkRun fails if another process answers than at first. The library reconnects unseen, and each process
+// of Redis orders its keys differently, so going on with another's cursor would skip some.
+func (s *Source) checkRun(ctx context.Context) error {
+	if s.runID == "" {
+		return nil
+	}
+	info, err := s.db.Info(ctx, "server").Result()
+	if err == nil && !strings.Contains(info, "run_id:"+s.runID) {
+		return errRestarted
+	}
+	return err
 }
 
 func (s *Source) describe(ctx context.Context, keys []string) ([]entry, error) {
