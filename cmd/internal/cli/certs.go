@@ -182,8 +182,15 @@ that is made for NAME afterwards is valid.`,
 			others = append(others, n)
 		}
 		count, err := ca.Revoke(args[0], others...)
-		if err == nil {
-			fmt.Printf("Certificates newly revoked: %d. Copy ca.crl to every node, unless it reads its directory from here. No restart is needed.\n", count)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Certificates newly revoked: %d. Copy ca.crl to every node, unless it reads its directory from here. No restart is needed.\n", count)
+		holders, err := ca.Holders()
+		for _, h := range holders {
+			if h.Name == args[0] && h.Expires.IsZero() {
+				fmt.Fprintf(cmd.OutOrStdout(), "The password of %s still works. To take it away too: drover certs password %[1]s --remove\n", h.Name)
+			}
 		}
 		return err
 	})
