@@ -200,6 +200,7 @@ Written by `go run ./tools/journal`.
 - [Copied directories can wait for the operator during an upgrade](bugs/copies-wait-during-an-upgrade.md)
 - [Copied directories wait for a rotten entry of which there is a sound copy](bugs/copies-wait-for-an-entry-that-they-have.md)
 - [A sound copy waits for ever for a voter that has been removed](bugs/copy-asks-only-voters-that-are-gone.md)
+- [A copy from a Redis that restarted lacked keys, and exited with 0](bugs/copy-from-redis-skips-keys.md)
 - [A copy of a directory that 0.1.0 last ran votes](bugs/copy-from-the-first-version-votes.md)
 - [A copy from when a node was alone serves old values](bugs/copy-of-a-lone-node-serves.md)
 - [A disk restored from a copy of its blocks votes, if no witness can be reached](bugs/copy-of-blocks-votes.md)
