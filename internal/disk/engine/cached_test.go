@@ -299,3 +299,15 @@ func TestWarmCachesASpanAndNoMore(t *testing.T) {
 	}
 	Expect(t, "outside the span", getCached(db, 1, pairs[89][:20])+" "+getCached(db, 1, pairs[900][:20]), "unknown unknown")
 }
+
+func TestFollowersRowsDoNotKeepASuccessorCold(t *testing.T) {
+	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
+	fillRows(t, db)
+	Write(db, home, "c=followed")
+	Load(t, db) // Waits for the commit.
+	Expect(t, "as a follower", getCached(db, 1, "c"), "unknown")
+	done := make(chan struct{})
+	db.Warm(1, Everything, func() { close(done) })
+	<-done
+	Expect(t, "as a successor", scanCached(db, 1, Everything), "a=first b=second c=followed")
+}

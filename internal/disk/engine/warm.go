@@ -13,7 +13,7 @@ import (
 // Rows cost far less to cache in order than by one miss after another. So while the row cache
 // has room, it takes in whole spans that are likely to be read: snapshots, and the ranges that
 // this node is to lead. It also takes a follower's writes, which cost least of all, so that a
-// follower can take over at once. When it is full, only reads and a leader's writes displace rows.
+// follower can take over at once. When it is full, only reads and a leader's writes displace rows, but see mayWarm.
 
 const (
 	// maxWaitingSpans is about as many ranges as a node leads.
@@ -31,7 +31,7 @@ type spaceSpan struct {
 
 // Warm implements Engine.
 func (db *DB) Warm(space Space, span ranges.Span, done func()) {
-	if db.rows.Full() {
+	if !db.mayWarm() {
 		done()
 		return
 	}
@@ -42,12 +42,18 @@ func (db *DB) Warm(space Space, span ranges.Span, done func()) {
 	}
 }
 
+// mayWarm reports whether the row cache has room, or could hold all that the node leads. In that
+// case what fills it is mostly rows that the node follows, or that have been replaced.
+func (db *DB) mayWarm() bool {
+	return !db.rows.Full() || db.Health().LiveBytes/ranges.Copies < db.opts.RowCacheBytes
+}
+
 func (db *DB) warmSpans() {
 	for {
 		select {
 		case s := <-db.toWarm:
 			began := time.Now()
-			for more := true; more && !db.rows.Full(); {
+			for more := true; more && db.mayWarm(); {
 				s.span.Start, more = db.warmStart(s.space, s.span)
 				if worked := time.Since(began); !more || worked > time.Millisecond {
 					db.sleep(warmRestFactor * worked)
