@@ -67,8 +67,35 @@ Each was measured alone, on one busy machine.
 | [A client sends twice in a round trip](../decisions/client-sending.md) (`0db1aff0`) | Packets a second; the nodes' cores | 19,900; 1.85 | 12,100; 1.55 | Kept |
 | Rests of up to 1 ms that a sync does not end, and a spare loop only after 2 ms | The same rig, two runs each: the nodes' cores; write p50, ms | 1.78, 1.73; 10.8, 9.0 | 1.44, 1.41; 12.8, 9.9 | Not kept: three constants, which trade latency for CPU. A node that is short of CPU has long rounds anyway |
 
-**The first helps only while a node's data fits its row cache,** which is three eighths of `--memory`. It does in this run, and will not in `full`. With one to three times that much data the cache also fills sooner, and a full cache warms no successor.
+**The first helps only while a node's data fits its row cache,** which is three eighths of `--memory`. It does in this run, and will not in `full`. With one to three times that much data the cache also fills sooner, and a full cache warmed no successor: see the second run.
 So a miss must still get cheaper, or leaders must move slowly.
 
 ### What the next run should collect
 Each thread's time on and waiting for a core (`schedstat`), TCP segments, the buckets of the nodes' histograms, the planner's events, and 2 s of Go's execution trace at the start and during the moves.
+
+## The second run: steady, until the join
+`a8478513` added weights, credit that does not ratchet, and followers' rows. These were other machines, whose floor had a write p99 of 39 ms. Hosts took about 2 cores from each of two nodes.
+
+| ms | Write p50 | Write p99 | Read p99 | Longest stall |
+|---|---|---|---|---|
+| The first 30 s | 21.8 | 86 | 33 | 618 |
+| Before | 19.3 | 92 | 53 | 701 |
+| **Until nine tenths had moved** | 25.6 | **4,489** | 795 | **11,101** |
+| After | 14.4 | 52 | 34 | 415 |
+
+**5,110 requests failed.** It was even after 119 s and 21,370 moves, with four nodes excused. Before the join nothing was refused. By the profiles a node then took 1.28 cores and not 1.73, and misses and warming 2% of that and not 30%.
+
+1. **The verdict of a backlog cascaded.** Within 15 s of the join, eight old nodes lost all their weight, each by "10 of its 19 peers". Eight of the 19 were the newcomers, which had no late commits and each other to compare with.
+   The nodes that were left led up to 3,700 ranges, and each of nine then made up to 100 campaigns a second for 40 s.
+2. **Heirs were cold again.** Misses rose from about 85 s on, and the profiles of the moves have no warming, so the row caches had filled. Heirs spent 0.2 to 0.4 cores on misses. Followers' rows had brought that forward.
+3. **The moves did not back off.** Each old node lost 25 replicas a second throughout.
+
+Two traces of one second had the loops running, as far as Go knew, for most of their time. On the busier node they waited for locks for 13% of it, and for a processor for 14%. So most of the wait is the kernel's or the host's. These kernels keep no `schedstat`.
+
+| Change | Why |
+|---|---|
+| The planner counts accusers by their replicas too, and backlogs take the weight of a tenth of the nodes at most, or two (`06ec3e27`) | Newcomers do not convict, and a verdict cannot cascade. A third sick node waits for the rule for gross lateness, or is shunned |
+| A node that most peers find slow accuses no more of them, and "most" goes by shared ranges too (`ebc781fe`) | Slow nodes do not depose each other in turn |
+| A full row cache still warms a successor, if it could hold a third of the node's data | Such a cache is full of followers' rows and replaced ones |
+
+**Only unit tests show these three at work.** The simulator's scene of a growth does not make the storm: 16 seeds ran alike with and without the second.
