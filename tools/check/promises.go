@@ -92,6 +92,7 @@ var aims = map[string]string{
 	"reads-unvouched":                                           "D52",
 	"redis-paused-node":                                         "D53",
 	"redis-multi":                                               "D8",
+	"transactions":                                              "D57 D58 D59",
 	"zones-crowded":                                             "D23 D33 D54",
 	"grow-figures":                                              "D56",
 	"volumes-missing":                                           "D55",
@@ -116,6 +117,7 @@ var untried = map[string]string{
 	"D48": "a range's only voter after a recovery",
 	"D51": "wrong wall clocks",
 	"D52": "a clock that really freezes or is slewed",
+	"D57": "the Redis port",
 }
 
 // signs says which promises a failure breaks, by the first pattern that matches it. "aims" stands for its scenario's, which
@@ -128,6 +130,7 @@ var signs = []struct{ pattern, breaks string }{
 	{`^the record: `, "B2 B3 D1 D3 aims"},
 	{`^WRONG ANSWER`, "B3 D3 aims"},
 	{`^LOST`, "aims"},
+	{`^a key stayed locked`, "D59"},
 	{`the longest gap between writes|took no write for`, "B4 D10 timely"},
 	{`without a majority (were|was) not refused|a write was not refused|a refusal took`, "B5 D11"},
 	{`^FALSE STATUS.*unavailable`, "D34"},

@@ -60,6 +60,7 @@ var scenarios = []scenario{
 	{"restore-race", 50, writesRaceARestore},
 	{"redis-paused-node", 30, writesWaitForAPausedNode},
 	{"redis-multi", 15, transactionsAreDiscarded},
+	{"transactions", 50, transactionsUnderFaults},
 	{"zones-crowded", 70, zoneReturns},
 	{"grow-figures", 50, figuresOfAGrowth},
 	{"volumes-missing", 60, startsWithoutVolumes},
