@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // run is Run for a cluster whose work costs CPU, and whose clients send at a fixed rate, answered or not.
@@ -282,4 +284,29 @@ func (l *openLoad) starveOne() {
 	l.requirePrompt(began+relievedIn, "beside a starved node")
 	before, after := l.between(0, began), l.between(began+relievedIn, forever)
 	l.require(after.p99 <= 3*before.p99+60*ms, "a starved node takes p99 from %v to %v", before.p99, after.p99)
+}
+
+// The cluster has room to spare, but the hot range is more than its leader can serve.
+func TestASuddenLoadOnAWeakLeaderIsAnsweredPromptly(t *testing.T) {
+	if knownbug.Expect(t, "sudden-load-on-a-weak-leader", "0 requests fail and one takes") {
+		return
+	}
+	p := plainProfile(4)
+	p.log = raftlog.Options{SegmentBytes: 256 << 10, RetentionBytes: 4 << 20, LimitBytes: 16 << 20, CacheBytes: 1 << 20}
+	c := newCluster(newDice(*scriptDraw), p, nil)
+	l := &openLoad{c: c, ranges: rangesPerNode * p.nodes, hot: 0.3, busy: 0.5, capacity: 3.5 / requestWork().Seconds()}
+	result := c.result(*scriptDraw, func() {
+		l.setUp()
+		for _, n := range c.nodes {
+			n.speed = 1
+		}
+		c.node(c.ledger.owner(loadKey(0, 0)).leader.Node).speed = 0.5
+		l.next()
+		c.runFor(3 * time.Second)
+		l.stop()
+		l.requirePrompt(0, "with no fault")
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
 }
