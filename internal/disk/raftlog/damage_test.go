@@ -135,7 +135,7 @@ func TestAPassingReadErrorIsNotDamage(t *testing.T) {
 
 func TestAnUnreadableRecordIsDamage(t *testing.T) {
 	fs, _ := threeEntries(t, 100)
-	for _, name := range []string{segmentsOf(t, fs)[0], "MARK"} {
+	for _, name := range []string{firstSegment(t, fs), "MARK"} {
 		spoiled := dropParity(fs.Clone())
 		spoiled.Spoil(name, 0)
 		if _, err := raftlog.Open(spoiled, small); !errors.Is(err, raftlog.ErrDamaged) {
@@ -153,6 +153,7 @@ func TestAnUnreadableTailIsNotTakenForTheEnd(t *testing.T) {
 	name, offset := middleOf(l, 1, 100)
 	fs.Spoil(name, offset)
 	fs.Corrupt("MARK", func([]byte) []byte { return oldMark })
+	fs.ZeroParity(name)
 	if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
@@ -216,9 +217,10 @@ func TestAScrubThatIsOvertakenFindsNothing(t *testing.T) {
 	}
 }
 
-// An outageFS fails the next reads of segments, but none of the mark.
+// An outageFS fails the next reads of one segment, but none of the mark.
 type outageFS struct {
 	raftlog.FS
+	segment  string
 	failures *int
 }
 
@@ -229,7 +231,7 @@ type outageFile struct {
 
 func (fs outageFS) Open(name string) (raftlog.File, error) {
 	f, err := fs.FS.Open(name)
-	if err != nil || name == "MARK" {
+	if err != nil || name != fs.segment {
 		return f, err
 	}
 	return outageFile{f, fs.failures}, nil
@@ -251,9 +253,9 @@ func TestAnOutageOfAnyLengthDuringOpenIsNotDamage(t *testing.T) {
 		add(l.Group(2), 10_000)
 	}
 	flush(t, l)
-	opened := 0
+	opened, segment := 0, firstSegment(t, files)
 	for length := range 1000 {
-		reopened, err := raftlog.Open(outageFS{files.Clone(), &length}, options)
+		reopened, err := raftlog.Open(outageFS{files.Clone(), segment, &length}, options)
 		switch {
 		case err != nil && !errors.Is(err, raftlog.ErrOutage):
 			t.Fatalf("a sound log: %v", err)

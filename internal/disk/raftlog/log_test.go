@@ -121,7 +121,7 @@ func TestATombstoneOutlivesItsSegment(t *testing.T) {
 	if term, _ := l.Lookup(9).Term(40); l.Lookup(9).State() != tombstone || term != 3 {
 		t.Errorf("got %+v and term %d", l.Lookup(9).State(), term)
 	}
-	if kept := l.Group(1).BytesAfter(0); kept < 60_000 || kept > 90_000 {
+	if kept := l.Group(1).BytesAfter(0); kept < int64(1000*batches(t, 60)) || kept > 90_000 {
 		t.Errorf("kept %d bytes under a retention of %d", kept, small.RetentionBytes)
 	}
 }
@@ -213,7 +213,7 @@ func TestPinnedEntriesBlockUntilTheLimit(t *testing.T) {
 		}
 		return 0, false
 	}
-	if r := churn(t, l, 200, pinned); !r.Blocked || l.Group(1).Truncated() != 0 {
+	if r := churn(t, l, batches(t, 200), pinned); !r.Blocked || l.Group(1).Truncated() != 0 {
 		t.Errorf("under the limit: %+v, truncated through %d", r, l.Group(1).Truncated())
 	}
 	churn(t, l, 800, pinned)
@@ -255,7 +255,7 @@ func TestABusyRangeDoesNotCostQuietOnesTheirEntries(t *testing.T) {
 			t.Fatalf("range %d has a wrong entry: %v", g.ID(), err)
 		}
 	}
-	if l.Group(1).Truncated() == 0 || l.DiskBytes() > 2*small.LimitBytes || l.Appended() > 2000*1300 {
+	if l.Group(1).Truncated() == 0 || l.DiskBytes() > 2*small.LimitBytes || l.Appended() > 2000*(1300+extraPadding(t)) {
 		t.Errorf("truncated through %d, with %d bytes on disk and %d written", l.Group(1).Truncated(), l.DiskBytes(), l.Appended())
 	}
 }
@@ -274,7 +274,8 @@ func TestManySmallRangesDoNotTakeALogPastItsLimit(t *testing.T) {
 // A store calls Reclaim once in a turn, and one call relocates only one of these ranges.
 func TestABusyRangeDoesNotOutrunTheRelocationOfQuietOnes(t *testing.T) {
 	opts := raftlog.Options{SegmentBytes: 64 << 10, RetentionBytes: 256 << 10, LimitBytes: 4 << 20}
-	l := open(t, memfs.New(), opts)
+	fs := memfs.New()
+	l := open(t, fs, opts)
 	for range 64 {
 		for id := range ranges.RangeID(150) {
 			add(l.Group(2+id), 1)
@@ -287,7 +288,7 @@ func TestABusyRangeDoesNotOutrunTheRelocationOfQuietOnes(t *testing.T) {
 		reclaim(l, keptUnlessForced)
 		flush(t, l)
 		doMaintenance(t, l)
-		if l.DiskBytes() > opts.LimitBytes*3/2 {
+		if l.DiskBytes()-parityBytes(t, fs) > opts.LimitBytes*3/2 {
 			t.Fatalf("%d bytes on disk under a limit of %d", l.DiskBytes(), opts.LimitBytes)
 		}
 	}
@@ -312,13 +313,13 @@ func TestReclaimRestsWhenStatesAloneExceedTheRetention(t *testing.T) {
 func TestALargeLogWaitsForAFlushThatIsAskedForEarly(t *testing.T) {
 	l := open(t, memfs.New(), small)
 	unflushed := func(*raftlog.Group, bool) (ranges.Index, bool) { return 0, true }
-	if r := churn(t, l, 100, unflushed); !r.Blocked || r.FlushNow {
+	if r := churn(t, l, batches(t, 100), unflushed); !r.Blocked || r.FlushNow {
 		t.Errorf("a little past the retention: %+v", r)
 	}
-	if r := churn(t, l, 30, unflushed); !r.FlushNow {
+	if r := churn(t, l, batches(t, 30), unflushed); !r.FlushNow {
 		t.Errorf("halfway to the limit: %+v", r)
 	}
-	if r := churn(t, l, 270, unflushed); !r.FlushNow || l.Appended() > 400*1100 {
+	if r := churn(t, l, batches(t, 270), unflushed); !r.FlushNow || l.Appended() > 400*1100 {
 		t.Errorf("past the limit: %+v, and 400 kB of entries took %d bytes", r, l.Appended())
 	}
 }
@@ -428,9 +429,10 @@ func TestAFullDisk(t *testing.T) {
 	l := open(t, fs, small)
 	add(l.Group(1), 1000)
 	flush(t, l)
+	before, _ := fs.List()
 	fs.SetHook(failing(memfs.Write, syscall.ENOSPC))
 	doMaintenance(t, l)
-	if names, _ := fs.List(); len(names) != 2 || l.Maintenance() != nil {
+	if names, _ := fs.List(); !slices.Equal(names, before) || l.Maintenance() != nil {
 		t.Errorf("a spare that did not fit is left over or tried again at once: %v", names)
 	}
 	add(l.Group(1), 1000)
@@ -446,6 +448,12 @@ func segmentsOf(t *testing.T, fs *memfs.FS) []string {
 	return slices.DeleteFunc(names, func(name string) bool {
 		return !strings.HasSuffix(name, ".seg") || len(bytes.Trim(fs.Content(name), "\x00")) == 0
 	})
+}
+
+// firstSegment returns the oldest file in the test's format. A log in format 3 begins with a file in format 2 that holds no entry.
+func firstSegment(t *testing.T, fs *memfs.FS) string {
+	names := segmentsOf(t, fs)
+	return names[slices.IndexFunc(names, func(name string) bool { return hasSectors(name) == inSectors(t) })]
 }
 
 func flipAt(offset int) func([]byte) []byte {

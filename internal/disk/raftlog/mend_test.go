@@ -56,7 +56,7 @@ func TestTwoBitsOfARecordAreNeverMendedWrongly(t *testing.T) {
 
 func TestABadSectorInAStoppedLogDoesNotCostTheStore(t *testing.T) {
 	fs, _ := threeEntries(t, 100)
-	fs.Spoil(segmentsOf(t, fs)[0], 0)
+	fs.Spoil(firstSegment(t, fs), 0)
 	_, err := raftlog.Open(fs, small)
 	must(t, err)
 }
@@ -64,7 +64,7 @@ func TestABadSectorInAStoppedLogDoesNotCostTheStore(t *testing.T) {
 // A node that stops waits for this.
 func TestALogOpensOnceNoDamageIsOnDisk(t *testing.T) {
 	fs, l := threeEntries(t, 100)
-	fs.Flip(segmentsOf(t, fs)[0], 0)
+	fs.Flip(firstSegment(t, fs), 0)
 	scrub(l)
 	for step := 0; l.DamageOnDisk(); step++ {
 		if step%2 == 0 {
@@ -76,7 +76,7 @@ func TestALogOpensOnceNoDamageIsOnDisk(t *testing.T) {
 	open(t, fs, small)
 }
 
-// votes returns a log with one frame, in which each of so many ranges votes, and where each vote lies.
+// votes returns a log with one frame, in which each of so many ranges votes, and how far into the segment each vote lies.
 func votes(t *testing.T, groups int) (fs *memfs.FS, name string, offsets []int) {
 	fs = memfs.New()
 	l := open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
@@ -84,9 +84,9 @@ func votes(t *testing.T, groups int) (fs *memfs.FS, name string, offsets []int) 
 		l.Group(ranges.RangeID(id+1)).Append(raftlog.State{Replica: 1, Term: 2, Vote: 3}, nil)
 	}
 	flush(t, l)
-	name = segmentsOf(t, dropParity(fs))[0]
+	name = firstSegment(t, dropParity(fs))
 	for content, end := fs.Content(name), 32; len(offsets) < groups; {
-		end += int(content[end])
+		end += int(content[inFile(t, end)])
 		offsets = append(offsets, end-5)
 	}
 	return fs, name, offsets
@@ -119,7 +119,7 @@ func TestThreeFlippedBitsDoNotPassForAnother(t *testing.T) {
 				continue
 			}
 			for _, wrong := range []bit{a, b, bits[other]} {
-				flipBits(fs, name, wrong.offset, wrong.mask)
+				flipBits(fs, name, inFile(t, wrong.offset), wrong.mask)
 			}
 			if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
 				t.Fatalf("a log with three wrong votes opens with %v", err)
@@ -135,7 +135,7 @@ func TestOneBitIsMendedAnywhereInALargeFrame(t *testing.T) {
 	sound, name, offsets := votes(t, groups)
 	for offset := offsets[groups-10]; offset < offsets[groups-9]; offset++ {
 		fs := sound.Clone()
-		flipBits(fs, name, offset, 1<<(offset%8))
+		flipBits(fs, name, inFile(t, offset), 1<<(offset%8))
 		for g := range open(t, fs, small).Groups() {
 			if g.State() != (raftlog.State{Replica: 1, Term: 2, Vote: 3}) {
 				t.Fatalf("after a bit of byte %d, %v has %+v", offset, g.ID(), g.State())
@@ -156,16 +156,21 @@ func TestAMendedEntryReadsFromALogThatIsNotWritten(t *testing.T) {
 func TestEachBitOfAFrameIsMended(t *testing.T) {
 	sound := memfs.New()
 	l := open(t, sound, small)
+	start := l.Appended()
 	for _, id := range []ranges.RangeID{1, 2, 2, 300} {
 		add(l.Group(id), 0)
 		l.Group(id+1).Append(raftlog.State{Replica: 1, Term: 200, Vote: 3}, nil)
 	}
 	flush(t, l)
-	name := segmentsOf(t, dropParity(sound))[0]
-	for bit := range 8 * int(l.Synced()) {
+	name := firstSegment(t, dropParity(sound))
+	size, compared := int(l.Synced()-start), len(sound.Content(name))
+	if inSectors(t) {
+		compared = size // Open writes the stamp and the parity anew.
+	}
+	for bit := range 8 * size {
 		fs := sound.Clone()
 		flipBits(fs, name, bit/8, 1<<(bit%8))
-		if _, err := raftlog.Open(fs, small); err != nil || !slices.Equal(fs.Content(name), sound.Content(name)) {
+		if _, err := raftlog.Open(fs, small); err != nil || !slices.Equal(fs.Content(name)[:compared], sound.Content(name)[:compared]) {
 			t.Fatalf("bit %d of byte %d is not put right: %v", bit%8, bit/8, err)
 		}
 	}

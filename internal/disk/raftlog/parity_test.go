@@ -119,7 +119,7 @@ func TestAParityThatIsBehindTheMarkLosesNoFrame(t *testing.T) {
 	add(l.Group(2), 100)
 	flush(t, l)
 	fs.Corrupt(raftlog.MarkName, func(b []byte) []byte { return append(b[:32], old[32:]...) })
-	fs.Spoil(segmentsOf(t, fs)[0], 0)
+	fs.Spoil(firstSegment(t, fs), 0)
 	if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
@@ -128,7 +128,7 @@ func TestAParityThatIsBehindTheMarkLosesNoFrame(t *testing.T) {
 // Otherwise the node would restart for ever. A recovery still gets the page's entries.
 func TestARebuiltPageThatCannotBeWrittenIsDamage(t *testing.T) {
 	fs, _ := threeEntries(t, 100)
-	fs.Spoil(segmentsOf(t, fs)[0], 0)
+	fs.Spoil(firstSegment(t, fs), 0)
 	fs.SetHook(failing(memfs.Write, syscall.EIO))
 	if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
 		t.Errorf("got %v", err)
@@ -168,7 +168,7 @@ func TestAParityIsNotUsedOnceTheFirstVersionHasOpenedTheLog(t *testing.T) {
 		if last := open(t, fs.Clone(), small).Group(2).Last(); last != 4 {
 			t.Fatalf("the sound log has %d entries", last)
 		}
-		harm(fs, segmentsOf(t, fs)[0], 0)
+		harm(fs, firstSegment(t, fs), 0)
 		if l, err := raftlog.Open(fs, small); err == nil && l.Group(2).Last() != 4 {
 			t.Errorf("%s: the last entry is taken for never written", how)
 		} else if err != nil && !errors.Is(err, raftlog.ErrDamaged) {
@@ -461,7 +461,7 @@ func TestAnEarlierParityIsNotUsedOnceTheFirstVersionHasWritten(t *testing.T) {
 	add(l.Group(2), size)
 	flush(t, l)
 	fs.Corrupt(raftlog.MarkName, func([]byte) []byte { return left })
-	fs.Corrupt(segmentsOf(t, fs)[0], func(b []byte) []byte { clear(b[:64]); clear(b[fifth:]); return b })
+	fs.Corrupt(firstSegment(t, fs), func(b []byte) []byte { clear(b[:64]); clear(b[fifth:]); return b })
 	if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
 		t.Errorf("got %v", err)
 	}

@@ -19,6 +19,34 @@ import (
 // inSectors reports whether a test is of format 3, which its name says.
 func inSectors(t testing.TB) bool { return strings.Contains(t.Name(), "InSectors") }
 
+func hasSectors(name string) bool {
+	_, parityEnd := raftlog.ParityOf(name)
+	return parityEnd > 0
+}
+
+// inFile returns where a segment's file has the byte that lies so far into the segment.
+func inFile(t testing.TB, distance int) int {
+	if !inSectors(t) {
+		return distance
+	}
+	offset := distance/496*512 + distance%496
+	if offset >= 4096 {
+		offset += 2 * 4096 // The parity.
+	}
+	return offset
+}
+
+// extraPadding returns how much more of the log a batch of churn takes than in format 2.
+func extraPadding(t testing.TB) raftlog.Position {
+	if !inSectors(t) {
+		return 0
+	}
+	return 3*496 - 1088
+}
+
+// batches returns how many batches of churn take as much of the log as n do in format 2.
+func batches(t testing.TB, n int) int { return n * 1088 / int(1088+extraPadding(t)) }
+
 // chooseFormat takes a new log to the format that the test is of.
 func chooseFormat(t testing.TB, l *raftlog.Log) error {
 	if !inSectors(t) {
@@ -72,6 +100,28 @@ func TestTheSameHoldsInSectors(t *testing.T) {
 		"TheRemainsOfALogHoldOnlyWhatWasWritten":              TestTheRemainsOfALogHoldOnlyWhatWasWritten,
 		"TheRemainsOfALogLackOnlyTheFramesThatAreDamaged":     TestTheRemainsOfALogLackOnlyTheFramesThatAreDamaged,
 		"StartAndWriteMakeOneLog":                             TestStartAndWriteMakeOneLog,
+		"AnUnreadableRecordIsDamage":                          TestAnUnreadableRecordIsDamage,
+		"AnUnreadableTailIsNotTakenForTheEnd":                 TestAnUnreadableTailIsNotTakenForTheEnd,
+		"AnOutageOfAnyLengthDuringOpenIsNotDamage":            TestAnOutageOfAnyLengthDuringOpenIsNotDamage,
+		"ABadSectorInAStoppedLogDoesNotCostTheStore":          TestABadSectorInAStoppedLogDoesNotCostTheStore,
+		"ALogOpensOnceNoDamageIsOnDisk":                       TestALogOpensOnceNoDamageIsOnDisk,
+		"ThreeFlippedBitsDoNotPassForAnother":                 TestThreeFlippedBitsDoNotPassForAnother,
+		"OneBitIsMendedAnywhereInALargeFrame":                 TestOneBitIsMendedAnywhereInALargeFrame,
+		"EachBitOfAFrameIsMended":                             TestEachBitOfAFrameIsMended,
+		"ARebuiltPageThatCannotBeWrittenIsDamage":             TestARebuiltPageThatCannotBeWrittenIsDamage,
+		"AFullDisk":                                       TestAFullDisk,
+		"ATombstoneOutlivesItsSegment":                    TestATombstoneOutlivesItsSegment,
+		"PinnedEntriesBlockUntilTheLimit":                 TestPinnedEntriesBlockUntilTheLimit,
+		"ABusyRangeDoesNotCostQuietOnesTheirEntries":      TestABusyRangeDoesNotCostQuietOnesTheirEntries,
+		"ALargeLogWaitsForAFlushThatIsAskedForEarly":      TestALargeLogWaitsForAFlushThatIsAskedForEarly,
+		"ABusyRangeDoesNotOutrunTheRelocationOfQuietOnes": TestABusyRangeDoesNotOutrunTheRelocationOfQuietOnes,
+		"NoFrameIsSealedUntilTheLastIsSynced":             TestNoFrameIsSealedUntilTheLastIsSynced,
+		"ALogThatIsFreedInBurstsOnlyRecycles":             TestALogThatIsFreedInBurstsOnlyRecycles,
+		"ASmallPinnedLogIsRelocatedRatherThanWaitedFor":   TestASmallPinnedLogIsRelocatedRatherThanWaitedFor,
+		"ManySmallRangesDoNotTakeALogPastItsLimit":        TestManySmallRangesDoNotTakeALogPastItsLimit,
+		"ARelocationFollowsChangesBetweenItsPieces":       TestARelocationFollowsChangesBetweenItsPieces,
+		"AScarceLogGrowsByNoMoreThanItsCopyRoom":          TestAScarceLogGrowsByNoMoreThanItsCopyRoom,
+		"AFetchThatIsOvertakenByARelocationIsNotDamage":   TestAFetchThatIsOvertakenByARelocationIsNotDamage,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
