@@ -46,6 +46,8 @@ func excuses(nodes []api.Node) (texts []string) {
 			texts = append(texts, fmt.Sprintf("%v is slow, and is left out", n.ID))
 		case n.Full:
 			texts = append(texts, fmt.Sprintf("%v is nearly full, and is left out", n.ID))
+		case n.SmallDisk():
+			texts = append(texts, fmt.Sprintf("%v has a small disk, and only its replicas are judged, against %.2f of a share", n.ID, n.RoomWeight))
 		}
 	}
 	return texts
@@ -193,7 +195,8 @@ func whyUnfair(nodes []*holding, largestRange float64, someExcused bool) string 
 	// Leaders may be uneven by as much as evens out requests. A node that is busier than the mean may shed some. So may one
 	// with a hot range, while it is within 20% of the mean. The others of its group share those equally, or one that is less busy takes more of them.
 	sheds := func(h *holding) bool {
-		hot := h.busiest > 0.15*mean.requests && h.requests > 0.8*mean.requests
+		const hotRanges = 50 // Where nodes lead few ranges, an ordinary one is a large part of their requests.
+		hot := h.busiest > max(0.15, hotRanges/mean.leaders)*mean.requests && h.requests > 0.8*mean.requests
 		return h.leaders < mean.leaders && (hot || h.requests > mean.requests)
 	}
 	var shed float64

@@ -152,3 +152,33 @@ func TestAHotRangeExcusesOnlyTheLeadersThatItsNodeGaveUp(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHotRangeExcusesANodeThatServesLessThanTheMean(t *testing.T) {
+	for name, tc := range map[string]struct {
+		ranges, handedOver int
+		busiest            float64
+		even               bool
+	}{
+		"a hot range":            {5000, 400, 3000, true},
+		"too many handed over":   {5000, 600, 3000, false},
+		"a warm range":           {5000, 200, 1000, false},
+		"a large part of little": {50, 2, 20, false},
+	} {
+		nodes, list := evenCluster(5, tc.ranges)
+		for i := range tc.handedOver {
+			list[5*i].Leader = ranges.NodeID(2 + i%4)
+		}
+		list[len(list)-5].ReadsPerS = tc.busiest
+		if why := whyUneven(nodes, list, false); (why == "") != tc.even {
+			t.Errorf("%s: got %q", name, why)
+		}
+	}
+}
+
+func TestASmallDiskIsNamedAndHeldToItsWeight(t *testing.T) {
+	nodes, list := evenCluster(5, 500)
+	nodes[0].RoomWeight = 0.5
+	if why := whyUneven(nodes, list, true); why != "n1 has 300 replicas for a share of 150" || len(excuses(nodes)) != 1 {
+		t.Errorf("got %q, with the excuses %q", why, excuses(nodes))
+	}
+}
