@@ -128,6 +128,19 @@ func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
 	want(t, "with gross lateness in it", m.run(2*time.Second), 1, 1, 1, 0, 1)
 }
 
+func TestTheLoadThatASlowNodeShedsDoesNotMakeItSeemCured(t *testing.T) {
+	m := newMesh(1, 1, 6)
+	m.run(2 * time.Second)
+	copy(m.queuesMs, []float64{6, 6, 11})
+	want(t, "while the others take over", m.run(5*time.Second), 1, 1, 0)
+	want(t, "in the end", m.run(time.Minute), 1, 1, 1)
+}
+
+func TestOneSlowNodeHidesAnotherOnlyIfThatIsMildlyLate(t *testing.T) {
+	want(t, "with a grossly late one", newMesh(4, 4, 4, 25, 150).run(8*time.Second), 1, 1, 1, 0, 0)
+	want(t, "with a mildly late one", newMesh(4, 4, 4, 23, 150).run(time.Hour), 1, 1, 1, 1, 0)
+}
+
 func TestAWeightFallsOnlyWhileOthersHaveRoom(t *testing.T) {
 	m := newMesh(2, 2, 2, 150)
 	m.busy = 0.9

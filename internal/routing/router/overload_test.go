@@ -14,6 +14,7 @@ import (
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router/routertest"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestAPassingRefusalIsRetried(t *testing.T) {
@@ -326,6 +327,30 @@ func TestNewCallsToASilentRangeWaitUnsent(t *testing.T) {
 	answering.Store(true)
 	if err := <-last; err != nil && !errors.Is(err, ErrOverloaded) {
 		t.Errorf("once the range answers, a call that has waited ends with %v", err)
+	}
+}
+
+// Each write that is sent to a range which stays silent ends as unknown. One that has waited unsent is safe to retry.
+func TestFewCallsAreSentToARangeThatHasLongBeenSilent(t *testing.T) {
+	if knownbug.ExpectOnAnyMachine(t, "silent-range-is-sent-a-whole-credit", "calls were sent", time.Minute) {
+		return
+	}
+	c, r := start(t, 3, "m")
+	var arrived atomic.Int64
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		arrived.Add(1)
+		return string(call.Request.Key) == "a"
+	})
+	begin(r, increment("a"), 0)
+	time.Sleep(2 * admission.Late)
+	mustDo(t, r, increment("z"))
+	const calls = 10_000
+	for range calls {
+		begin(r, increment("a"), 0)
+	}
+	mustDo(t, r, increment("z")) // It arrives behind all that were sent.
+	if n := arrived.Load(); n > calls/10 {
+		t.Errorf("%d calls were sent", n)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
+	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/store"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
@@ -154,6 +155,20 @@ func TestASpareLoopTakesOverFromOneThatIsHeldUp(t *testing.T) {
 	}
 	defer runLoop(t, l)()
 	<-overlapped
+}
+
+func TestAnUnreadableLogEndsAllLoopsFromASpareOne(t *testing.T) {
+	l, err := newLoop(2, new(meter))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.poller.Close()
+	l.store, l.peers = new(idleStore), noPeers{}
+	l.turns[0] = func() clock.Time { time.Sleep(10 * longRound); return 0 }
+	l.turns[1] = func() clock.Time { panic(replica.ErrUnreadable) }
+	if err := l.run(t.Context()); !errors.Is(err, replica.ErrUnreadable) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestASpareLoopMakesNoRoundWhileTheFirstKeepsUp(t *testing.T) {

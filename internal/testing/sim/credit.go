@@ -65,10 +65,14 @@ func (op *operation) withCredit(to ranges.RangeID, target *node, send func()) {
 // patience returns how long an attempt waits for target's answer. As in package router, that is longer while the node is congested,
 // unless it has fallen silent.
 func (op *operation) patience(target *node) time.Duration {
-	if !op.needsCredit || op.c.now-target.port.servedAt > admission.MaxWait {
+	if !op.needsCredit {
 		return attemptTimeout
 	}
-	return 2 * attemptTimeout * time.Duration(target.port.turnstiles[admission.Writes].TimeoutFactor())
+	factor := time.Duration(target.port.turnstiles[admission.Writes].TimeoutFactor())
+	if op.c.now-target.port.servedAt > admission.MaxWait {
+		return max(300*ms*factor, 1200*ms) // What package transport gives a node that has just been late.
+	}
+	return 2 * attemptTimeout * factor
 }
 
 func (pt *port) send(w *waiter, ticket admission.Ticket) {
