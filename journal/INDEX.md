@@ -139,6 +139,7 @@ Written by `go run ./tools/journal`.
 - [A soak for two old sightings](measurements/soak-of-0.3.0.md)
 - [Many small changes against the tail, tried all at once](measurements/tail-trials.md)
 - [Changes to fault tests since 0.2.0, checked](measurements/test-changes-0.3.md)
+- [An independent check of the tests that changed with the mechanisms of 0.3.0](measurements/test-changes-of-0.3.md)
 - [Changes to fault tests, checked](measurements/test-changes.md)
 - [Valkey beside Drover, as durably as it can run](measurements/valkey.md)
 - [Where the slowest writes were](measurements/wake-ups.md)
@@ -162,6 +163,7 @@ Written by `go run ./tools/journal`.
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
+- [A range that has long been silent is still sent a whole credit of writes](bugs/silent-range-is-sent-a-whole-credit.md)
 - [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
