@@ -99,3 +99,6 @@ Two traces of one second had the loops running, as far as Go knew, for most of t
 | A full row cache still warms a successor, if it could hold a third of the node's data | Such a cache is full of followers' rows and replaced ones |
 
 **Only unit tests show these three at work.** The simulator's scene of a growth does not make the storm: 16 seeds ran alike with and without the second.
+
+## The question for the third run
+The second run tipped over at the join, when newcomers helped to call eight of twelve nodes slow. The simulator does not show that. **Does the growth hold once they cannot?**
