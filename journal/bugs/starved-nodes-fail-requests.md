@@ -11,5 +11,3 @@ Status: open.
 **What was tried.** [Such a node now loses its leaderships](../decisions/shunning-on-suspicion.md), which helps where the other two voters are well. Nothing else was yet tried.
 
 **Test.** The script `starved_majority_answers_in_time`, which is expected to fail.
-
-**One starved node, in the simulator.** The scene `starved` of `TestLoad` fails 1 seed of 12, with 18 requests. [An independent check](../measurements/test-changes-of-0.3.md) keeps it as `TestOneStarvedNodeFailsNoRequestInSeed4`.

@@ -1,6 +1,6 @@
 # An independent check of the tests that changed with the mechanisms of 0.3.0
 
-Every fault test of an old mechanism must still pass, or be replaced by one as strict. This check went by the diff from `d2d8ada0`, and not by the reasons given for it.
+Every fault test of an old mechanism must still pass, or be replaced by one as strict. This check went by the diff from `d2d8ada0` to `4f9bf4b2`, and not by the reasons given for it.
 A verdict of "as strict" or "design" comes from reading, unless it has a figure. "Design" means that the promise changed on purpose.
 
 ## Weakened, or failing
@@ -11,7 +11,8 @@ A verdict of "as strict" or "design" comes from reading, unless it has a figure.
 | `TestDamageIsNeverTakenForATornTail` | Only in format 2 | Has a twin, which also cuts and zeroes each file from every sector on. Passes |
 | `TestNoSingleBitOfASegmentCostsTheLog`, `TestEachByteRotsInTurn` | Only in format 2 | Have twins, for every 31st byte. One case is worse: with both pages of parity gone, a bad bit in the sector after the last frame is reported as damage |
 | `TestNewCallsToASilentRangeWaitUnsent` | Its limit went from 1,000 calls in all to 2,052 first attempts for each node | The old test is back, and **fails**: 1,026 to 2,050 calls, against 6 or 7 before. [An open bug](../bugs/silent-range-is-sent-a-whole-credit.md) |
-| The simulator's client under load | After a seed had failed, it gave a silent node 0.5 s. The real one gives a late node 1.2 s or more | It waits as the real one does. Seed 4 of `starved` **fails** either way, with 5 or 18 requests, and CI ran only two seeds. [An open bug](../bugs/starved-nodes-fail-requests.md) |
+| The simulator's client under load | After a seed had failed, it gave a silent node 0.5 s. The real one gives a late node 1.2 s or more | It waits as the real one does. Seed 4 of `starved` failed either way, with 5 or 18 requests, until the next row's change. With both, 12 seeds of 12 pass |
+| The same client, refused for lack of credit | It blamed the node of its previous attempt, and `f7c8bb9e` mends that | The fix is right. **Still gentler than the real client,** which fails such a call as overloaded, where this one tries another node. Not restored: that takes the real router in the simulator |
 | `TestACallThatWaitsForItsTurnHoldsUpOnlyThoseBehindIt` | Lost the other connection, and the stop | Both are back in a test of their own. Passes |
 | `TestAnUnreadableLogReachesTheLoopFromItsPool` | Deleted with the pool, though a spare loop has the same duty | Ported. Passes |
 | `TestTheLoadThatASlowPeerShedsDoesNotMakeItSeemCured` | Deleted with no successor | Ported to the weights. Passes |

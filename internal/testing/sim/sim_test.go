@@ -83,16 +83,6 @@ func TestLoad(t *testing.T) {
 	}
 }
 
-// TestLoad stops short of this seed unless it is given more.
-func TestOneStarvedNodeFailsNoRequestInSeed4(t *testing.T) {
-	if knownbug.ExpectOnAnyMachine(t, "starved-nodes-fail-requests", "a starved node fails", 2*time.Minute) {
-		return
-	}
-	defer func(all, first uint64) { *seeds, *firstSeed = all, first }(*seeds, *firstSeed)
-	*seeds, *firstSeed = 1, 4
-	runSeeds(t, scenes[slices.IndexFunc(scenes, func(s scene) bool { return s.name == "starved" })].run, nil)
-}
-
 // openLoadBugs has the name and the symptom of the bug that a scene shows.
 var openLoadBugs = map[string][2]string{
 	"surge": {"overload-ends-redis-writes-unknown", "writes as unknown"},
