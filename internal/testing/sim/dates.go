@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 const (
@@ -53,11 +58,41 @@ func (c *cluster) chooseWildClock() {
 }
 
 // An outage is a time for which every node of a sound cluster is down.
-type outage struct{ from, to time.Duration }
+type outage struct {
+	from, to  time.Duration
+	unvouched []ranges.RangeID // See cannotVouch.
+}
 
-// excuses reports whether a leader that took office at the given time may have lost time. One that follows the outage may not.
-func (o outage) excuses(office time.Duration) bool {
-	return o.to == 0 || office < o.from || office > o.to+answerWithin
+// excuses reports whether a leader may have lost time in taking office. One that follows the outage may not.
+func (o outage) excuses(taken office) bool {
+	return o.to == 0 || taken.at < o.from || taken.at > o.to+answerWithin || slices.Contains(o.unvouched, taken.desc.ID)
+}
+
+// cannotVouch reports whether a range comes out of an outage with two faults for which docs/guarantees.md lets its keys be late:
+// one voter's wall clock is wild, and another has yet to store the write that gave the range its first deadline.
+func (c *cluster) cannotVouch(r *rangeLedger) bool {
+	var wild, behind bool
+	for _, voter := range r.latest().Replicas {
+		switch n := c.node(voter.Node); {
+		case voter.Role == ranges.Learner || n.process == nil:
+		case n.wall.wild:
+			wild = true
+		default:
+			g := n.process.log.Lookup(r.id)
+			behind = behind || g != nil && g.Last() < r.last && r.hadNoDeadlineAt(g.Last())
+		}
+	}
+	return wild && behind && !r.hadNoDeadlineAt(r.last)
+}
+
+// hadNoDeadlineAt reports whether the last batch of writes up to an index has no reading of the range's clock.
+func (r *rangeLedger) hadNoDeadlineAt(index ranges.Index) bool {
+	for ; r.entries[index] != nil; index-- {
+		if writes, ok := statemachine.DecodeWrites(r.entries[index].Data); ok && r.entries[index].GetType() == raftpb.EntryNormal {
+			return writes.Reading == 0
+		}
+	}
+	return false
 }
 
 // sufferOutage stops all nodes under load, for longer than the keys with a short time to live have, and then reads them.
@@ -83,6 +118,12 @@ func (c *cluster) sufferOutage(load *workload) {
 	c.runFor(c.outage.to - c.now)
 	for _, n := range c.nodes {
 		n.start()
+	}
+	for _, r := range c.ledger.all {
+		if c.cannotVouch(r) {
+			c.count("outage-unvouched")
+			c.outage.unvouched = append(c.outage.unvouched, r.id)
+		}
 	}
 	for _, key := range keys {
 		c.newClient().do(wire.Request{Op: wire.Get, Key: key}, answerWithin, func(wire.Response) {})

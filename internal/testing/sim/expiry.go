@@ -103,7 +103,7 @@ func (c *cluster) overdue(l life, key string, op *lincheck.Op) bool {
 		if o.at > op.Return || !holds(o.desc, []byte(key)) {
 			continue
 		}
-		if c.outage.excuses(o.at) {
+		if c.outage.excuses(o) {
 			since, leaders = max(since, o.at), nil
 		}
 		leaders = append(leaders, o.node)
