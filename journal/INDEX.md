@@ -191,6 +191,7 @@ Written by `go run ./tools/journal`.
 - [A leader was deposed again and again while the voter that it needed caught up](bugs/catching-up-deposes-the-leader.md)
 - [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
 - [`drover certs` replaced a node's certificate with a client's, and the reverse](bugs/certs-replace-a-namesake.md)
+- [The simulator demanded a timely expiry where none is promised](bugs/check-forgets-a-late-expiry.md)
 - [A Go client ignored a renewed certificate with a lower role](bugs/client-ignores-a-lower-role.md)
 - [The Go client kept a connection that was acknowledged but never answered](bugs/client-keeps-a-stuck-connection.md)
 - [An idle Go client lost the cluster with the nodes that it knew](bugs/client-knows-only-its-seed.md)
