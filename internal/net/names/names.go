@@ -5,16 +5,22 @@ package names
 import (
 	"context"
 	"errors"
+	"iter"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // patience is how long a query may hold up those who could use the last answer. A sound server answers
 // sooner, so a machine that returns under its name with a new address is found by the first dial.
 const patience = 100 * time.Millisecond
+
+// aheadRate limits the queries a second that nobody waits for, so that a large cluster does not flood its name servers as it starts.
+const aheadRate = 10
 
 // System asks the machine's resolver.
 var System = NewBook(net.DefaultResolver.LookupNetIP)
@@ -61,6 +67,39 @@ func (b *Book) LookUp(ctx context.Context, host string) ([]netip.Addr, error) {
 		return ips, nil
 	}
 	return nil, failure
+}
+
+// LookAhead asks for the host of each of addrs until it has had one answer, so that the book has a last address
+// before the first dial needs it. It reads addrs again when they have changed, and runs until ctx ends.
+func (b *Book) LookAhead(ctx context.Context, addrs iter.Seq[string], changed <-chan struct{}) {
+	answered, pace := map[string]bool{}, rate.NewLimiter(aheadRate, aheadRate)
+	for ctx.Err() == nil {
+		var retry <-chan time.Time
+		for addr := range addrs {
+			if answered[addr] {
+				continue
+			}
+			host, _, _ := net.SplitHostPort(addr) // A dial reports a bad one.
+			if _, err := netip.ParseAddr(host); err == nil || host == "" || b.last(host) != nil {
+				answered[addr] = true
+				continue
+			}
+			if pace.Wait(ctx) != nil {
+				return
+			}
+			_, err := b.LookUp(ctx, host)
+			failure, failed := errors.AsType[*net.DNSError](err)
+			answered[addr] = !failed || failure.IsNotFound
+			if !answered[addr] {
+				retry = time.After(time.Second)
+			}
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (b *Book) last(host string) []netip.Addr {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,5 +72,28 @@ func TestASoundServerIsBelievedAtOnce(t *testing.T) {
 		expect(t, b, "[127.0.0.3]", 0)
 		s <- &net.DNSError{IsNotFound: true}
 		expect(t, b, "[]", 0)
+	})
+}
+
+func TestAMemberIsKnownBeforeItsFirstDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := make(server, 4)
+		b := NewBook(s.resolve)
+		s <- &net.DNSError{IsNotFound: true}
+		s <- &net.DNSError{IsTimeout: true}
+		s <- "127.0.0.2"
+		s <- "127.0.0.3"
+		addrs, changed := []string{"gone:7400", "127.0.0.9:7400"}, make(chan struct{})
+		go b.LookAhead(t.Context(), slices.Values(addrs), changed)
+		synctest.Wait()
+		addrs[1] = "db:7400"
+		changed <- struct{}{}
+		time.Sleep(time.Minute)
+		if len(s) != 1 {
+			t.Fatalf("it asked %d times, want 3", cap(s)-len(s))
+		}
+		<-s
+		expect(t, b, "[127.0.0.2]", patience)
+		s <- "127.0.0.2"
 	})
 }
