@@ -130,6 +130,7 @@ Written by `go run ./tools/journal`.
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
 - [An independent check of old disks, frozen clocks and expiry](measurements/independent-check-of-disks-and-clocks.md)
 - [An independent check of founding, restores, the Redis port, recovery and upgrades](measurements/independent-check-of-founding-restores-and-upgrades.md)
+- [An independent check of revocation, copies from Redis, names and typed input](measurements/independent-check-of-operators-tools.md)
 - [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
 - [An independent check](measurements/independent-check.md)
 - [The main job on 20 cloud VMs of 4 cores](measurements/quarter.md)
@@ -153,6 +154,7 @@ Written by `go run ./tools/journal`.
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
+- [A growth under a silent name server makes voters that their peers cannot reach (open)](bugs/growth-needs-a-name-server.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
