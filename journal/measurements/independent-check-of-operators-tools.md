@@ -39,4 +39,15 @@ of a crowded machine, with data in memory. Each scenario ran once. It wrote the 
 | A file of split keys, saved in 12 other ways | Nine gave the same ranges, and the empty one was refused. The two with spaces are above |
 | 33 spellings of a size, for `move-rate` and `DROVER_MEMORY` | `50 MB`, `50Mi`, `50MB/s` and a no-break space were taken. Commas, quotes, `Mbit` and bare small numbers were refused, with the reason. `50Mb` and `1.000MB` were taken without a question. The values were not read back |
 
-**Not tried:** Lua scripts and a working `MULTI`, which that program did not have; `rediss://`; a Redis Cluster; another authority's lists; any of this under heavy load.
+## Scripts and `MULTI`
+That program had neither, so these ran on a draft, one at a time, on one node of 512 MiB. None of 22 scripts harmed it, or left it using CPU. Its memory peaked at 195 MiB.
+
+| Tried | Seen |
+|---|---|
+| `dofile`, `loadfile`, `io` and `require` | None exists |
+| Endless loops, also around `pcall`, and a pattern that backtracks | Stopped at 0.5 s. A write before the loop was not applied |
+| Gigabytes by `rep`, `..`, tables, `gsub`, `concat`, `cjson`, `format`, `unpack` or the reply. A cycle in the reply, endless recursion, bad syntax, and 400 KB of text | Each refused within about 0.1 s |
+| A write, and then `error()` | The write stayed, as is Redis's rule |
+| A malformed command in `MULTI`, `MULTI` or `WATCH` inside one, a lone `EXEC`, `DISCARD`, and bad counts of keys | Clear errors, and nothing was written |
+
+**Not tried:** many scripts at once; `rediss://`; a Redis Cluster; another authority's lists; any of this under heavy load.
