@@ -132,6 +132,7 @@ Written by `go run ./tools/journal`.
 - [An independent check of founding, restores, the Redis port, recovery and upgrades](measurements/independent-check-of-founding-restores-and-upgrades.md)
 - [An independent check of revocation, copies from Redis, names and typed input](measurements/independent-check-of-operators-tools.md)
 - [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
+- [Transactions and the new write path, checked from outside](measurements/independent-check-of-transactions.md)
 - [An independent check](measurements/independent-check.md)
 - [The main job on 20 cloud VMs of 4 cores](measurements/quarter.md)
 - [Faults on real machines](measurements/real-machines.md)
