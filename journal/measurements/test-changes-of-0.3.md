@@ -1,6 +1,6 @@
 # An independent check of the tests that changed with the mechanisms of 0.3.0
 
-Every fault test of an old mechanism must still pass, or be replaced by one as strict. This check went by the diff from `d2d8ada0` to `4f9bf4b2`, and not by the reasons given for it.
+Every fault test of an old mechanism must still pass, or be replaced by one as strict. This check went by the diff from `d2d8ada0` to `199d9054`, and not by the reasons given for it.
 A verdict of "as strict" or "design" comes from reading, unless it has a figure. "Design" means that the promise changed on purpose.
 
 ## Weakened, or failing
@@ -19,6 +19,7 @@ A verdict of "as strict" or "design" comes from reading, unless it has a figure.
 | `slow_leader_transfers` | Waited 15 s after healing, not 5 | Waits 5 s. Passes |
 | `move_to_a_slow_node_ends` | An expected failure became a pass with half the load | `drain_to_a_slow_disk_ends` has the whole load, and passes at the drain's second try. A manual move to that node is still given up |
 | `paced_snapshot_becomes_rescue` | Ran only at cluster version 0.2.0, to catch its kept bug | `paced_voter_is_needed` is the old script. Passes |
+| The simulator's check of expiry after an outage | Excuses a range with one wild clock and one voter that lacks its first deadline | Left so. It is just the case of an older open bug, which keeps its own expected failure |
 | The benchmark's "even" | Any range with 15% of a node's requests let that node lead fewer, down to 0.8 of the mean of requests. With ten leaders a node, as in `flood`, ordinary ranges have that much | The range must also be 50 times the average one |
 | The same, for a small disk | Its leaders and bytes were not judged, its share was what the cluster said, and the report did not name it | It is named as an excuse |
 
