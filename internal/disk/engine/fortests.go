@@ -68,6 +68,22 @@ func CompactWithoutBounds(dir string, opts Options) error {
 	})
 }
 
+// FoldJournal folds the journal of a closed DB as its next run would, but lets no compaction remove the table of the old pages.
+func FoldJournal(dir string, opts Options) error {
+	db := newDB(dir, opts.WithDefaults())
+	defer db.cache.Unref()
+	options := db.pebbleOptions()
+	options.DisableAutomaticCompactions = true
+	if err := db.open(options); err != nil {
+		return err
+	}
+	db.committer.batch, db.committer.batches = db.pebble.NewBatch(), db.base
+	db.fold()
+	err := db.pebble.Flush()
+	db.workers.Go(db.commitLayers) // Close waits for it.
+	return errors.Join(err, db.Close())
+}
+
 func editClosed(dir string, opts Options, withBounds bool, edit func(*pebble.DB) error) error {
 	db := newDB(dir, opts.WithDefaults())
 	defer db.cache.Unref()

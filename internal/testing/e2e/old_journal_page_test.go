@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
@@ -23,27 +24,18 @@ func TestABadPageOfAnEarlierJournalCostsOneNodeNoKey(t *testing.T) {
 	}
 }
 
-// withEarlierJournal returns a stopped node that has run twice, and the table of its first run's journal.
-// The flush at its second stop can start a compaction, which may end in time to remove that table:
-// seldom on an idle machine, but nine times in ten on a very busy one. There is then nothing to harm, so another node is prepared.
+// withEarlierJournal returns a stopped node whose journal has been folded, and the table that still holds its pages.
 func withEarlierJournal(t *testing.T) (_ *stocked, table string) {
-	for range 100 {
-		s := cluster{localtest.Start(t, localcluster.Options{Nodes: 1}), t}.stock(smallValues)
-		paths, _ := filepath.Glob(filepath.Join(s.Node(0).Dir, "store/data/*.sst"))
-		for _, path := range paths { // The journal has tables of its own, without the clients' values.
-			if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte("<value ")) && bytes.Contains(content, []byte("journal")) {
-				table = path
-			}
-		}
-		s.resume()
-		s.run("put", "r03/new", "value")
-		check(t, s.Node(0).Stop(testContext(t)))
-		if _, err := os.Stat(table); err == nil {
-			return s, table
+	s := cluster{localtest.Start(t, localcluster.Options{Nodes: 1}), t}.stock(smallValues)
+	dir := filepath.Join(s.Node(0).Dir, "store/data")
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	for _, path := range paths { // The journal has tables of its own, without the clients' values.
+		if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte("<value ")) && bytes.Contains(content, []byte("journal")) {
+			table = path
 		}
 	}
-	t.Fatal("no node has kept the table of its first journal")
-	return nil, ""
+	check(t, engine.FoldJournal(dir, engine.Options{MustExist: true}))
+	return s, table
 }
 
 func rotEarlierJournal(t *testing.T, share float64) {
