@@ -16,6 +16,7 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/backup/job"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -127,7 +128,7 @@ func (c Copy) load(ctx context.Context, total int64) (Result, error) {
 	err := c.From.walk(ctx, true, func(page []entry) error {
 		fit, bytes := result.LeftOut.sift(page)
 		writers.Go(func() error {
-			done, err := c.write(fit)
+			done, err := c.write(ctx, fit)
 			mu.Lock()
 			defer mu.Unlock()
 			result.Keys, result.Bytes, result.Present = result.Keys+done.Keys, result.Bytes+done.Bytes, result.Present+done.Present
@@ -141,8 +142,24 @@ func (c Copy) load(ctx context.Context, total int64) (Result, error) {
 	return result, err
 }
 
-// write counts a time to live from when it arrives, so a key ends a little later than at the source, and never sooner.
-func (c Copy) write(page []entry) (done Result, failure error) {
+// write offers again what the cluster has no room for, until it has taken nothing for as long as a call may last.
+func (c Copy) write(ctx context.Context, page []entry) (done Result, _ error) {
+	for advanced := time.Now(); ; {
+		refused, err := c.offer(page, &done)
+		if len(refused) < len(page) {
+			advanced = time.Now()
+		}
+		if err != nil || len(refused) == 0 {
+			return done, err
+		} else if time.Since(advanced) > wire.RetryWindow || !clock.Sleep(ctx, 50*time.Millisecond) {
+			return done, cmp.Or(ctx.Err(), client.ErrOverloaded)
+		}
+		page = refused
+	}
+}
+
+// offer counts a time to live from when it arrives, so a key ends a little later than at the source, and never sooner.
+func (c Copy) offer(page []entry, done *Result) (refused []entry, failure error) {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	calls.Add(len(page))
@@ -155,6 +172,10 @@ func (c Copy) write(page []entry) (done Result, failure error) {
 			defer calls.Done()
 			mu.Lock()
 			defer mu.Unlock()
+			if errors.Is(err, client.ErrOverloaded) {
+				refused = append(refused, e)
+				return
+			}
 			failure = cmp.Or(failure, err)
 			if r.OK {
 				done.Keys, done.Bytes = done.Keys+1, done.Bytes+int64(len(e.key))+e.size
@@ -164,5 +185,5 @@ func (c Copy) write(page []entry) (done Result, failure error) {
 		})
 	}
 	calls.Wait()
-	return done, failure
+	return refused, failure
 }
