@@ -134,8 +134,9 @@ func (n *Node) answers(ctx context.Context, path string) bool {
 	return started && resp.Header.Get("Drover-Pid") == strconv.Itoa(n.PID())
 }
 
+// runsAlone does not count a node that waits to join, which is no peer.
 func (n *Node) runsAlone() bool {
-	return !slices.ContainsFunc(n.cluster.Nodes(), func(other *Node) bool { return other != n && other.Running() })
+	return !slices.ContainsFunc(n.cluster.Nodes(), func(other *Node) bool { return other != n && other.Running() && other.ID() != 0 })
 }
 
 // Run runs a drover command against this node alone.
