@@ -21,3 +21,5 @@ build of Drover, had no way in but a script of their own.
 | The time left | The deadline as a date | That would compare two machines' wall clocks |
 
 The first build has no `SCAN`, so it is read with `RANGE`. The tests are `TestARestoreCopiesARunningRedis` and `TestARestoreCopiesAClusterOfTheFirstBuild`, against the real programs.
+
+On a busy machine the first of those failed: the client refused writes as an overload, and the copy gave up. It offers them again.

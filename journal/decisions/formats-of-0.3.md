@@ -25,6 +25,8 @@ This entry fixes where each new field goes before any is built. **It is an agree
 | `Transactions` | A request with a new op; kinds of entry from 32 | `Key` is the first key, which routes it, and `Value` is a section: the conditions, and then the writes, each encoded as an entry encodes one. So sessions, stamps, forwarding and retries see one ordinary write | Refused as unsupported |
 | `TypedValues` | The header of a stored value | The eight bytes after the marker are a deadline, which is never negative. If their top bit is set, one byte of type follows them. Type 0 is a string, and is never written | A string |
 
+`RangeLoops` was never needed: [the loops](several-loops.md) change no format.
+
 **The descriptor grows once.** Bit 6 of the move's priority, which 0.2.0 refuses, says that a section follows: pairs of a tag and a number, by rising tag, without those that are zero. An unknown tag is an error.
 
 ## What else was considered

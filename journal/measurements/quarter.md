@@ -102,3 +102,29 @@ Two traces of one second had the loops running, as far as Go knew, for most of t
 
 ## The question for the third run
 The second run tipped over at the join, when newcomers helped to call eight of twelve nodes slow. The simulator does not show that. **Does the growth hold once they cannot?**
+
+## The third and fourth runs: it holds
+Both ran on one new set of machines, one after the other, each from empty directories with a new seed and its own floor. No answer was wrong. Times are in ms.
+
+| | `a8478513`, the second | `ebc781fe` | `1ce92a9e` | Limit |
+|---|---|---|---|---|
+| The floor's write p99, by load machine | 30, 33, 33, 39 | 14, 15, 15, **39** | 14, 14, 18, 18.6 | |
+| Write p99: the first 30 s; before | 86; 92 | 28; 35 | 35; 31 | |
+| **Write p99 during** | 4,489 | **43.5** | **37.1** | |
+| That over the worst load machine's floor | 116 | 1.11 | 2.00 | 2 |
+| That over the median one's | 136 | 2.8 | 2.3 | |
+| Read p99 during; the worst floor | 795; 29 | 13.2; 34.5 | 15.0; 14.2 | 1.5 times |
+| Failed; refused | 5,110; 915,059 | 0; 0 | 0; 0 | 0; 0 |
+| The slowest write | 10,000 | 283 | 244 | 1,000 |
+| Called slow | 14 | 3 | 5 | 5 |
+| Moves over the least | 1.02 | 1.02 | 1.00 | 1.05 |
+| Until even, s | 119 | 72 | **70, but it did not stay so** in 4 minutes | 120 |
+
+**What this does not show.**
+- **These machines were better.** Their floor was half that of the second run's, so the gain is not that of the fixes alone. The second run's build was not repeated on them.
+- The third run's 1.11 is owed to one load machine that was noisy during the floor, and not afterwards. The fair figure for both runs is 2 to 3 times the floor.
+- The floor's linger of 2 ms was the best of three on the first run's machines, and only a scatter of 4 was tried. A better floor would make these ratios worse.
+- The first three runs took CPU profiles as they went.
+
+**Why the fourth did not stay even.** No replica moved after 70 s. But now and then one node's weight fell, its leaders went to its few peers, and those stayed about a tenth above their shares while its weight came back.
+Each time the minute began again. The run was given 4 minutes.

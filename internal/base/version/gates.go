@@ -50,7 +50,6 @@ const (
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.
 const (
 	LinkCredit   = V0_3 // Followers tell leaders how much they may send.
-	RangeLoops   = V0_3 // A descriptor names the loop that runs its range.
 	FiveReplicas = V0_3 // A descriptor names its number of voters.
 	TypedValues  = V0_3 // A stored value's header may have a type.
 )
