@@ -6,3 +6,4 @@
 So one wall clock alone vouched for the outage, and to believe it could expire keys early. [The guarantees](../../docs/guarantees.md#how-late-a-key-may-expire) state this case, but the check did not know it.
 
 **Fix.** The check lets a range be late if it has just those two faults as the nodes start again, and counts that as `outage-unvouched`. To end the case itself, a range's first deadline would have to wait for every voter.
+The case is [an open bug](first-deadline-misses-an-outage.md), with a test of its own.
