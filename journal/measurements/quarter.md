@@ -128,3 +128,7 @@ Both ran on one new set of machines, one after the other, each from empty direct
 
 **Why the fourth did not stay even.** No replica moved after 70 s. But now and then one node's weight fell, its leaders went to its few peers, and those stayed about a tenth above their shares while its weight came back.
 Each time the minute began again. The run was given 4 minutes.
+
+## The question for the fifth run
+A node of `quarter` has 2.5 GB, which fit its row cache. One of `full` has 11 GB, and its ranges are 4.5 times as large. **Does the growth hold with that much data on each node, and what do misses and moves cost then?**
+The same 20 machines with 45 GB answer that, for a fifth of the cost of `full`.
