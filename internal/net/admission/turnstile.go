@@ -10,6 +10,9 @@ const (
 	// as many calls too, since a short one does so by chance.
 	headwayShare = 32
 
+	// A call to a silent range waits for so many times MaxWait, which is as long as one that its range refuses is tried again.
+	silentWaits = 4
+
 	// maxWaiting bounds a queue. A call that has waited costs its client more than one that is
 	// refused at once, so without a bound a client that is short of CPU never catches up.
 	maxWaiting = 1 << 16
@@ -30,7 +33,8 @@ const AssumedPortion = leastPool
 // One that stands cannot serve all its calls. It serves the newest first, so that those have short waits,
 // and refuses the rest once it has made no headway for MaxWait.
 type Turnstile[T any] struct {
-	gate gate[T]
+	gate   gate[T]
+	writes bool
 
 	lookedAt    clock.Time // When the queue was last looked at for headway.
 	waitingThen int
@@ -42,6 +46,11 @@ type Turnstile[T any] struct {
 func NewTurnstile[T any]() Turnstile[T] {
 	return Turnstile[T]{gate: gate[T]{grant: Grant{Portion: AssumedPortion}}}
 }
+
+// HoldWrites says that the calls are writes. Each that is sent to a range which stays silent ends as unknown, while one that waits is safe to retry.
+// So a range has no credit once the node has served a call that was sent Late after the range's last answer.
+// Neither a long round trip nor a queue at the node has that effect, since those keep the order of calls.
+func (t *Turnstile[T]) HoldWrites() { t.writes = true }
 
 // SetGrant takes in the node's latest Grant.
 func (t *Turnstile[T]) SetGrant(grant Grant) { t.gate.grant, t.gate.unsettled = grant, true }
@@ -70,7 +79,12 @@ func (t *Turnstile[T]) Waiting() int { return t.gate.waiting }
 func (t *Turnstile[T]) Sent(flow Flow, cost Cost) Ticket { return t.gate.take(flow, cost) }
 
 // Answered gives back a call's credit. Release must follow a batch of answers.
-func (t *Turnstile[T]) Answered(ticket Ticket, served bool) { t.gate.giveBack(ticket, served) }
+func (t *Turnstile[T]) Answered(ticket Ticket, served bool) {
+	t.gate.giveBack(ticket, served)
+	if served && t.writes {
+		t.gate.silentBefore = max(t.gate.silentBefore, ticket.sent.Add(-Late))
+	}
+}
 
 // Wait queues a call, unless the queue is full. The caller must then refuse it.
 func (t *Turnstile[T]) Wait(flow Flow, call T, cost Cost, now clock.Time) (queued bool) {
@@ -110,8 +124,11 @@ func (t *Turnstile[T]) Expire() (refused []T) {
 	if g.newestFirst && t.sheds() {
 		g.staleBefore = now.Add(-standingWait)
 	}
-	return g.removeOldest(func(flow Flow, w *waiting[T]) bool {
-		return !flow.urgent() && (onlyStale || now.Sub(max(w.since, t.headwayAt)) >= MaxWait)
+	return g.removeOldest(func(l *lane[T], w *waiting[T]) bool {
+		if g.silent(l) {
+			return now.Sub(w.since) >= silentWaits*MaxWait
+		}
+		return !l.flow.urgent() && (onlyStale || now.Sub(max(w.since, t.headwayAt)) >= MaxWait)
 	})
 }
 
@@ -119,5 +136,5 @@ func (t *Turnstile[T]) sheds() bool { return t.expiredAt != 0 && t.gate.now.Sub(
 
 // Drain empties the queue of a connection that has failed.
 func (t *Turnstile[T]) Drain() []T {
-	return t.gate.removeOldest(func(Flow, *waiting[T]) bool { return true })
+	return t.gate.removeOldest(func(*lane[T], *waiting[T]) bool { return true })
 }

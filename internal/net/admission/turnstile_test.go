@@ -311,3 +311,64 @@ func TestABacklogIsWorkedOffInOrderAndNothingIsRefused(t *testing.T) {
 		t.Errorf("%d calls still wait", g.Waiting())
 	}
 }
+
+// overtaken returns a Turnstile in which flow has had a write in flight for Late, while another has been served.
+func overtaken(flow Flow) (*Turnstile[string], Ticket) {
+	g := NewTurnstile[string]()
+	g.HoldWrites()
+	g.Advance(at(0))
+	first := g.Sent(flow, WriteCost)
+	g.Advance(at(Late + 1))
+	g.Answered(g.Sent(flow+1, WriteCost), true)
+	return &g, first
+}
+
+func TestASilentRangeIsSentOneWriteAtATimeAndRefusesNoneThatAnElectionDelays(t *testing.T) {
+	const flow, calls = Flow(2), 100
+	g, first := overtaken(flow)
+	for range calls {
+		g.Wait(flow, "", WriteCost, at(Late))
+	}
+	sent := 0
+	for d := Late; d <= 3*MaxWait; d += Horizon {
+		g.Advance(at(d))
+		wantCalls(t, g.Expire())
+		sent += len(g.Release())
+		if !g.Open(flow+1, WriteCost) {
+			t.Fatalf("after %v, another range has no credit", d)
+		}
+	}
+	if sent == 0 || sent > int(3*MaxWait/Late) {
+		t.Errorf("%d writes were sent", sent)
+	}
+	g.Answered(first, true)
+	wantCalls(t, g.Expire())
+	if rest := len(g.Release()); sent+rest != calls {
+		t.Errorf("once the range has answered, %d of %d go", rest, calls-sent)
+	}
+}
+
+func TestCallsToARangeThatStaysSilentLeaveTheQueue(t *testing.T) {
+	g, _ := overtaken(2)
+	g.Wait(2, "a", WriteCost, at(Late))
+	g.Advance(at(Late + silentWaits*MaxWait))
+	wantCalls(t, g.Expire(), "a")
+}
+
+func TestNoRangeIsSilentBecauseItsNodeIsFar(t *testing.T) {
+	const trip = 900 // Milliseconds.
+	g := NewTurnstile[string]()
+	g.HoldWrites()
+	g.SetGrant(Grant{Portion: fullPool})
+	var inFlight []Ticket
+	for ms := range 4 * trip {
+		g.Advance(at(time.Duration(ms) * time.Millisecond))
+		if ms >= trip {
+			g.Answered(inFlight[ms-trip], true)
+		}
+		if flow := Flow(ms % 7); !g.Open(flow, WriteCost) {
+			t.Fatalf("a write waits after %d ms", ms)
+		}
+		inFlight = append(inFlight, g.Sent(Flow(ms%7), WriteCost))
+	}
+}

@@ -14,7 +14,6 @@ import (
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router/routertest"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestAPassingRefusalIsRetried(t *testing.T) {
@@ -332,9 +331,6 @@ func TestNewCallsToASilentRangeWaitUnsent(t *testing.T) {
 
 // Each write that is sent to a range which stays silent ends as unknown. One that has waited unsent is safe to retry.
 func TestFewCallsAreSentToARangeThatHasLongBeenSilent(t *testing.T) {
-	if knownbug.ExpectOnAnyMachine(t, "silent-range-is-sent-a-whole-credit", "calls were sent", time.Minute) {
-		return
-	}
 	c, r := start(t, 3, "m")
 	var arrived atomic.Int64
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
