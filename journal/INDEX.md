@@ -168,7 +168,6 @@ Written by `go run ./tools/journal`.
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
-- [A range that has long been silent is still sent a whole credit of writes](bugs/silent-range-is-sent-a-whole-credit.md)
 - [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
@@ -456,6 +455,7 @@ Written by `go run ./tools/journal`.
 - [A lack of file descriptors or inodes ended the process](bugs/shortage-ends-the-process.md)
 - [A silent flood from one host keeps other hosts out](bugs/silent-flood.md)
 - [A drained node was called empty while it led a range](bugs/silent-node-is-called-empty.md)
+- [A range that had long been silent was still sent a whole credit of writes](bugs/silent-range-is-sent-a-whole-credit.md)
 - [A very busy range that falls silent holds up its neighbours for a second](bugs/silent-range-takes-the-credit.md)
 - [A slow backup gave up although no range was down](bugs/slow-backup-gives-up.md)
 - [A slow backup took far over a minute to give up on a range that was down](bugs/slow-backup-is-slow-to-give-up.md)
