@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 // Shape says where the bytes are, in MB.
@@ -116,4 +118,18 @@ func (db *DB) OldTables() (n int) {
 		}
 	}
 	return n
+}
+
+// WarmNow caches span without a rest, even if the cache is far too small for the store.
+func (db *DB) WarmNow(space Space, span ranges.Span) {
+	for more := true; more; {
+		span.Start, more = db.warmStart(space, span)
+	}
+}
+
+// OpenValueBytes returns the size of the files of values that are open for reads.
+func (db *DB) OpenValueBytes() int64 {
+	db.values.mu.RLock()
+	defer db.values.mu.RUnlock()
+	return db.values.bytes
 }

@@ -75,9 +75,12 @@ func (db *DB) warmStart(space Space, span ranges.Span) (next string, more bool) 
 		return "", false
 	}
 	defer db.leave()
+	if next, known := db.keepStart(space, span); known {
+		return next, next != ""
+	}
 	open, buf := db.queue.overlay.Load().open(), buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	steps, large := 0, 0
+	steps, large, values := 0, 0, db.newValueReader()
 	err := db.merge(space, span, func(key []byte, stored *pebble.Iterator, _ []byte) (_ bool, err error) {
 		if steps == shortScanKeys {
 			next, more = string(key), large < steps
@@ -90,11 +93,24 @@ func (db *DB) warmStart(space Space, span ranges.Span) (next string, more bool) 
 		if lazy := stored.LazyValue(); lazy.Len() > SmallValueBytes {
 			large++
 		} else {
-			_, _, err = db.scannedValue(stored, open, buf, true)
+			_, _, err = values.scanned(stored, open, buf, true)
 		}
 		return true, err
 	})
 	return next, err == nil && db.listKeys(space, span.Start) == nil && more
+}
+
+// keepStart is warmStart for rows that are all cached already. Reading them keeps them so.
+func (db *DB) keepStart(space Space, span ranges.Span) (next string, known bool) {
+	steps := 0
+	known = db.ScanCached(space, span, func(key, _ []byte) bool {
+		steps++
+		if steps == shortScanKeys/2 {
+			next = string(key)
+		}
+		return next == ""
+	})
+	return next, known
 }
 
 // A stageWarmer puts a snapshot into the caches as it arrives, for as long as that displaces no row.
@@ -116,7 +132,7 @@ func (w *stageWarmer) add(key, value []byte) {
 		w.db.keys.Add(full, nil)
 	}
 	w.page.Append(key)
-	w.db.rows.Set(rowcache.KeyOf(w.page.Space, key), rowcache.Row{Value: value, Found: true}, true)
+	w.db.rows.Set(rowcache.KeyOf(w.page.Space, key), rowcache.Row{Value: value, Found: true}, rowcache.Spare)
 }
 
 // finish follows the last key.

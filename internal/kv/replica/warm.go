@@ -28,11 +28,9 @@ func (r *Reader) warmUp(space engine.Space, span ranges.Span) {
 	}
 }
 
-// CameWarm says that the range was cached as its snapshot arrived.
-func (r *Reader) CameWarm() {
-	r.warmth.begun.Store(true)
-	r.warmth.done.Store(true)
-}
+// CameWarm says that the range was cached as its snapshot arrived, as far as there was room. So it may
+// lead at once. A read that misses still has it cached.
+func (r *Reader) CameWarm() { r.warmth.done.Store(true) }
 
 // prepareToLead starts to cache the range, because the leader has chosen this replica as its successor.
 func (r *Replica) prepareToLead() {

@@ -1,16 +1,17 @@
 // Package rowcache is a cache of keys and values that costs the garbage collector
 // nothing, and a lookup two misses in the processor's cache.
 //
-// Rows are appended to a ring, which overwrites the oldest. A row that is read when
-// it is about to go is appended again, and a row that is rewritten stays in its place
-// if it fits. The library that we tried lacks the latter, so a few hot keys would
-// in time flush out all the others. See journal/measurements/cpu.md.
+// Rows are appended to a ring, which overwrites the oldest unless that is worth another lap. So rows
+// that are read outlast those that are only expected to be, and those outlast the rest. A row that is
+// rewritten stays in its place if it fits. The library that we tried lacks the latter, so a few hot keys
+// would in time flush out all the others. See journal/measurements/cpu.md and journal/decisions/cheap-misses.md.
 package rowcache
 
 import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -25,16 +26,22 @@ const (
 
 	bytesPerSlot = 256 // Of the ring, for each slot of the index.
 	tagBits      = 14
+
+	maxLaps = 3 // A row gains one whenever it is read.
+
+	// maxRescuedBytes bounds the copying that one new row causes, under its stripe's lock.
+	maxRescuedBytes = 64 << 10
 )
 
 // The offsets of the fields in a row's header, which its key and its value follow.
 const (
-	roomAt        = 0  // 2 bytes: the most that the whole row may take.
+	roomAt        = 0  // 2 bytes: the most that the whole row may take. Zero ends the lap.
 	keyLengthAt   = 2  // 2 bytes.
 	valueLengthAt = 4  // 2 bytes, or noValue.
 	spaceAt       = 6  // 4 bytes.
 	sinceAt       = 10 // 8 bytes.
-	headerBytes   = 18
+	lapsAt        = 18 // 1 byte: how many more laps the row is worth.
+	headerBytes   = 19
 
 	noValue = 1<<16 - 1
 )
@@ -89,6 +96,7 @@ type stripe struct {
 	ring  []byte
 	lap   atomic.Uint64 // How much of the ring is in use. Prefetch reads it without the lock.
 	head  uint64        // Starts a lap and a byte in, so that the zero slot is overwritten.
+	tail  uint64        // The oldest row that has been neither rescued nor given up.
 	_     [64]byte      // Keeps the stripes' locks on cache lines of their own.
 }
 
@@ -106,8 +114,8 @@ func New(size int64) (*Cache, error) {
 	c.memory.prepare(indexes)
 	for i := range c.stripes {
 		s := &c.stripes[i]
-		s.ring, s.head = rings[i*ringBytes:][:ringBytes], uint64(ringBytes)+1
-		s.lap.Store(uint64(ringBytes))
+		s.ring = rings[i*ringBytes:][:ringBytes]
+		s.rewind(uint64(ringBytes))
 		s.index = unsafe.Slice((*bucket)(unsafe.Pointer(&indexes[i*indexBytes])), buckets)
 	}
 	c.spare.Store(true)
@@ -127,11 +135,16 @@ func (c *Cache) Resize(stripe int, size int64) {
 	s.mu.Lock()
 	lap := min(ringBytesFor(size), len(s.ring))
 	unused := s.ring[lap:]
-	clear(s.index)
-	s.lap.Store(uint64(lap))
-	s.head = uint64(lap) + 1
+	s.rewind(uint64(lap))
 	s.mu.Unlock()
 	release(unused)
+}
+
+// rewind forgets all rows.
+func (s *stripe) rewind(lap uint64) {
+	clear(s.index)
+	s.lap.Store(lap)
+	s.head, s.tail = lap+1, lap+1
 }
 
 // Close frees the memory.
@@ -196,11 +209,21 @@ func (s *stripe) age(of slot) uint64 { return s.head - uint64(of>>tagBits) }
 func (c *Cache) Get(key Key, buf []byte) (_ Row, known bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
-	row, known := p.read(buf)
-	if known && p.age(*p.slot) > p.lap.Load()*7/8 {
-		c.append(p, key, Row{row.Value[len(buf):], row.Found, row.Since})
+	p.keep()
+	return p.read(buf)
+}
+
+// Keep is Get for a caller that does not need the row.
+func (c *Cache) Keep(key Key) {
+	p := c.lock(key)
+	defer p.mu.Unlock()
+	p.keep()
+}
+
+func (p *place) keep() {
+	if p.slot != nil && p.row[lapsAt] < maxLaps {
+		p.row[lapsAt]++
 	}
-	return row, known
 }
 
 // Peek is Get for a reader whose interest says nothing about what will be read next.
@@ -221,42 +244,52 @@ func (p *place) read(buf []byte) (_ Row, known bool) {
 	return row, true
 }
 
-// Fill caches a row, unless tooLate is set by the time that the key is locked.
+// Fill caches a row that is Wanted, unless tooLate is set by the time that the key is locked.
 func (c *Cache) Fill(key Key, row Row, tooLate *atomic.Bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
 	if !tooLate.Load() {
-		c.store(p, key, row)
+		c.store(p, key, row, Wanted)
 	}
 }
 
-// Set replaces key's row. A key that is not cached is left out, unless add is set.
-// It returns the row that was there, without its value.
-func (c *Cache) Set(key Key, row Row, add bool) (old Row, replaced bool) {
+// A Need says whether a row is expected to be read.
+type Need byte
+
+const (
+	Spare  Need = iota // It is cached only if that displaces no other, or it has been read.
+	Wanted             // It is worth one more lap.
+)
+
+// Set replaces key's row. It returns the row that was there, without its value.
+func (c *Cache) Set(key Key, row Row, need Need) (old Row, replaced bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
 	replaced = p.slot != nil
 	if replaced {
 		old = Row{Found: field(p.row, valueLengthAt) != noValue, Since: Version(binary.LittleEndian.Uint64(p.row[sinceAt:]))}
 	}
-	if add || replaced {
-		c.store(p, key, row)
-	}
+	c.store(p, key, row, need)
 	return old, replaced
 }
 
-func (c *Cache) store(p place, key Key, row Row) {
-	switch size := headerBytes + len(key.Bytes) + len(row.Value); {
-	case p.slot != nil && size <= field(p.row, roomAt):
-		setRow(p.row, len(key.Bytes), row)
-	case size <= MaxRowBytes && p.bucket != nil:
-		c.append(p, key, row)
-	case p.slot != nil:
-		*p.slot = 0
+func (c *Cache) store(p place, key Key, row Row, need Need) {
+	size, laps := headerBytes+len(key.Bytes)+len(row.Value), byte(need)
+	if p.slot != nil {
+		laps = max(laps, p.row[lapsAt])
+		if size <= field(p.row, roomAt) {
+			setRow(p.row, len(key.Bytes), row, laps)
+			return
+		}
+		*p.slot, p.row[lapsAt] = 0, 0
+	}
+	if size <= MaxRowBytes && p.bucket != nil && (laps > 0 || !c.Full()) {
+		c.append(p, key, row, laps)
 	}
 }
 
-func setRow(b []byte, keyBytes int, row Row) {
+func setRow(b []byte, keyBytes int, row Row, laps byte) {
+	b[lapsAt] = laps
 	length := noValue
 	if row.Found {
 		length = copy(b[headerBytes+keyBytes:], row.Value)
@@ -265,34 +298,72 @@ func setRow(b []byte, keyBytes int, row Row) {
 	binary.LittleEndian.PutUint64(b[sinceAt:], uint64(row.Since))
 }
 
-// append writes a new row, and gives it the key's slot or else its bucket's oldest.
-func (c *Cache) append(p place, key Key, row Row) {
+// append writes a new row, and gives it its bucket's oldest slot.
+func (c *Cache) append(p place, key Key, row Row, laps byte) {
 	size, lap := uint64(headerBytes+len(key.Bytes)+len(row.Value)), p.lap.Load()
-	if left := lap - p.head%lap; size > left {
-		p.head += left
+	if p.head >= 1<<(64-tagBits)-2*lap { // After a petabyte, positions begin again.
+		p.rewind(lap)
+	}
+	for rescued := 0; p.startOf(size)+size > p.tail+lap; {
+		rescued += p.passOldest(rescued < maxRescuedBytes)
+	}
+	at, b := p.take(size)
+	if at < 2*lap {
+		c.memory.prepareAhead(p.ring[:lap], int(at-lap), int(size))
+	} else if !c.Full() {
 		c.spare.Store(false)
 	}
-	if p.head >= 1<<(64-tagBits)-lap { // After a petabyte, positions begin again.
-		clear(p.index)
-		p.head = lap + 1
-	}
-	if p.head < 2*lap {
-		c.memory.prepareAhead(p.ring[:lap], int(p.head-lap), int(size))
-	}
-	if p.slot == nil {
-		p.slot = &p.bucket[0]
-		for i, candidate := range p.bucket {
-			if candidate < *p.slot {
-				p.slot = &p.bucket[i]
-			}
-		}
-	}
-	*p.slot = slot(p.head)<<tagBits | p.tag
-	b := p.ring[p.head%lap:]
-	p.head += size
+	oldest := slices.Index(p.bucket[:], slices.Min(p.bucket[:]))
+	p.bucket[oldest] = slot(at)<<tagBits | p.tag
 	binary.LittleEndian.PutUint16(b[roomAt:], uint16(size))
 	binary.LittleEndian.PutUint16(b[keyLengthAt:], uint16(len(key.Bytes)))
 	binary.LittleEndian.PutUint32(b[spaceAt:], key.Space)
 	copy(b[headerBytes:], key.Bytes)
-	setRow(b, len(key.Bytes), row)
+	setRow(b, len(key.Bytes), row, laps)
+}
+
+// startOf returns where the next row would begin, since none wraps round the ring's end.
+func (s *stripe) startOf(size uint64) uint64 {
+	lap := s.lap.Load()
+	if left := lap - s.head%lap; size > left {
+		return s.head + left
+	}
+	return s.head
+}
+
+// take returns room for a row, and its position. The tail must have passed it.
+func (s *stripe) take(size uint64) (at uint64, room []byte) {
+	at, lap := s.startOf(size), s.lap.Load()
+	if at-s.head >= headerBytes {
+		binary.LittleEndian.PutUint16(s.ring[s.head%lap+roomAt:], 0)
+	}
+	s.head = at + size
+	return at, s.ring[at%lap:][:size]
+}
+
+// passOldest moves the tail past one row. It first moves the row to the head, if that is allowed and worth while.
+func (s *stripe) passOldest(mayRescue bool) (rescuedBytes int) {
+	lap := s.lap.Load()
+	from, row := s.tail, s.ring[s.tail%lap:lap]
+	if len(row) < headerBytes || field(row, roomAt) == 0 {
+		s.tail += uint64(len(row))
+		return 0
+	}
+	s.tail += uint64(field(row, roomAt))
+	if !mayRescue || row[lapsAt] == 0 {
+		return 0
+	}
+	key := KeyOf(binary.LittleEndian.Uint32(row[spaceAt:]), row[headerBytes:][:field(row, keyLengthAt)])
+	bucket := s.bucketOf(key)
+	i := slices.Index(bucket[:], slot(from)<<tagBits|tagOf(key))
+	if i < 0 {
+		return 0
+	}
+	size := headerBytes + len(key.Bytes) + field(row, valueLengthAt)%noValue
+	at, b := s.take(uint64(size))
+	copy(b, row)
+	binary.LittleEndian.PutUint16(b[roomAt:], uint16(size))
+	b[lapsAt]--
+	bucket[i] = slot(at)<<tagBits | tagOf(key)
+	return size
 }

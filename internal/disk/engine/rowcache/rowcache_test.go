@@ -36,7 +36,7 @@ func TestAResizedStripeHoldsOnlyItsNewSize(t *testing.T) {
 			if _, known := c.Peek(keyOf(fmt.Sprint(n)), nil); known {
 				t.Fatalf("key %d outlasted the resize", n)
 			}
-			c.Set(keyOf(fmt.Sprint(n)), Row{Value: value, Found: true}, true)
+			c.Set(keyOf(fmt.Sprint(n)), Row{Value: value, Found: true}, Wanted)
 		}
 		for n := range keys {
 			if row, known := c.Peek(keyOf(fmt.Sprint(n)), nil); known && bytes.Equal(row.Value, value) {
@@ -83,14 +83,14 @@ func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 		switch rng.IntN(8) {
 		case 0:
 			latest[n] = Row{Since: Version(i)}
-			c.Set(key, latest[n], rng.IntN(4) > 0)
+			c.Set(key, latest[n], Need(min(rng.IntN(4), 1)))
 		case 1, 2, 3:
 			size := rng.IntN(200)
 			if rng.IntN(100) == 0 {
 				size = rng.IntN(2 * MaxRowBytes)
 			}
 			latest[n] = Row{Value: bytes.Repeat([]byte{byte(i)}, size), Found: true, Since: Version(i)}
-			c.Set(key, latest[n], rng.IntN(4) > 0)
+			c.Set(key, latest[n], Need(min(rng.IntN(4), 1)))
 		default:
 			c.Prefetch([]Key{key})
 			if got, hit := c.Get(key, nil); hit {
@@ -108,10 +108,10 @@ func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 
 func TestWhatIsReadOutlastsWhatIsNot(t *testing.T) {
 	c, value := open(t), Row{Value: make([]byte, 1000), Found: true}
-	c.Set(keyOf("read"), value, true)
-	c.Set(keyOf("unread"), value, true)
+	c.Set(keyOf("read"), value, Wanted)
+	c.Set(keyOf("unread"), value, Wanted)
 	for i := range 10_000 {
-		c.Set(keyOf(fmt.Sprint(i)), value, true)
+		c.Set(keyOf(fmt.Sprint(i)), value, Wanted)
 		if _, hit := c.Get(keyOf("read"), nil); !hit {
 			t.Fatalf("lost after %d other rows", i)
 		}
@@ -121,10 +121,31 @@ func TestWhatIsReadOutlastsWhatIsNot(t *testing.T) {
 	}
 }
 
+func TestWantedRowsDisplaceOnlySpareOnes(t *testing.T) {
+	const wanted = 12_000 // Three quarters of the cache, and a third of the rows.
+	c, err := New(16 << 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for i := range 3 * wanted {
+		c.Set(keyOf(fmt.Sprint(i)), Row{Value: make([]byte, 1000), Found: true}, Need(i%3/2))
+	}
+	lost := 0
+	for i := range wanted {
+		if _, hit := c.Peek(keyOf(fmt.Sprint(3*i+2)), nil); !hit {
+			lost++
+		}
+	}
+	if lost > wanted/100 { // A crowded bucket loses a few.
+		t.Errorf("%d of %d are lost", lost, wanted)
+	}
+}
+
 func TestRewritesDisplaceNothing(t *testing.T) {
 	c := open(t)
 	for i := range 100_000 {
-		c.Set(keyOf("hot"), Row{Value: make([]byte, 1000-i%500), Found: true}, true)
+		c.Set(keyOf("hot"), Row{Value: make([]byte, 1000-i%500), Found: true}, Wanted)
 	}
 	if c.Full() {
 		t.Fatal("one key filled the cache")
@@ -138,13 +159,13 @@ func TestAClosedCacheHoldsNothing(t *testing.T) {
 	}
 	row := Row{Value: make([]byte, 1000), Found: true}
 	for i := range 50_000 { // Enough to have pages prepared.
-		closed.Set(keyOf(fmt.Sprint(i)), row, true)
+		closed.Set(keyOf(fmt.Sprint(i)), row, Wanted)
 	}
 	if err := closed.Close(); err != nil {
 		t.Fatal(err)
 	}
 	for _, c := range []*Cache{closed, {}} {
-		c.Set(keyOf("0"), row, true)
+		c.Set(keyOf("0"), row, Wanted)
 		c.Prefetch([]Key{keyOf("0")})
 		if _, hit := c.Get(keyOf("0"), nil); hit {
 			t.Fatal("a cache without memory had a row")
@@ -165,7 +186,7 @@ func BenchmarkGet(b *testing.B) {
 	nth := func(name, i int) Key { return KeyOf(1, binary.BigEndian.AppendUint64(names[name][:16], uint64(i))) }
 	began := time.Now()
 	for i := range rows {
-		c.Set(nth(0, i), Row{Value: buf, Found: true}, true)
+		c.Set(nth(0, i), Row{Value: buf, Found: true}, Wanted)
 	}
 	filling := time.Since(began)
 	b.Log(filling/rows, "to fill a row")
