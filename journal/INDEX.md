@@ -11,6 +11,7 @@ Written by `go run ./tools/journal`.
 - [Guarded buckets, and a way in from Redis](decisions/buckets-and-imports.md)
 - [A rolling restart waits for the node that catches up](decisions/catching-up.md)
 - [Faults on real processes](decisions/chaos.md)
+- [Reads that miss the row cache](decisions/cheap-misses.md)
 - [What a moved byte costs](decisions/cheap-snapshots.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
