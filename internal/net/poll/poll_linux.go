@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The calls that cannot block for long are raw ones, for the reason that package rawio gives.
+// The calls are raw ones, for the reasons that package rawio and longWait give.
 
 type set struct {
 	epoll  int
@@ -71,9 +71,8 @@ func (s *set) appendReady(ready []int, timeoutMillis int) []int {
 
 func (s *set) poll(events *[256]unix.EpollEvent, ready []int, timeoutMillis int) []int {
 	n := 0
-	if timeoutMillis > 0 {
-		n, _ = unix.EpollWait(s.epoll, events[:], timeoutMillis) // Only a signal makes it fail.
-	} else if r, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), 0, 0, 0); errno == 0 {
+	r, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), uintptr(timeoutMillis), 0, 0)
+	if errno == 0 { // Only a signal makes it fail, such as that by which the runtime stops the world.
 		n = int(r)
 	}
 	for i := range n {

@@ -46,7 +46,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Platform.Clock != nil {
 		clock.Use(cfg.Platform.Clock)
 	}
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // The loop keeps its processor while it rests.
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // The loop keeps its processor while it waits.
 	dir, err := identity.Open(cfg.Dir)
 	if err != nil {
 		return outlastShortage(ctx, cfg, err, false) // A full disk must not hide that another node has the directory.
