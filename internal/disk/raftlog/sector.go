@@ -4,8 +4,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
-
-	"github.com/drover-kv/drover/internal/base/trial"
 )
 
 // In format 3 a segment holds the same frames as in format 2, cut into sectors that each say which write they are from:
@@ -173,9 +171,6 @@ func (b *Batch) stampedWrites() []write {
 	if before := (pageSectors - first) * sectorBytes; 0 < before && before < size { // The parity lies between.
 		writes = append(writes, write{out[:before], int64(first) * sectorBytes})
 		out, first = out[before:], pageSectors
-	}
-	if trial.NoParity.Load() != 0 && len(out) > 0 {
-		return append(writes, write{out, int64(placeOf(first)) * sectorBytes})
 	}
 	return append(writes, write{out, int64(placeOf(first)) * sectorBytes}, s.parityPage(buf.segment[:], buf.turn, &buf.segment, st))
 }

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/trial"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 )
 
@@ -86,7 +84,7 @@ func (s *Store) groupCommit(now clock.Time, anyway bool) clock.Time {
 		return d.nextSyncAt
 	}
 	if anyway || waiters > 0 {
-		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, cmp.Or(time.Duration(trial.Gap.Load())*time.Microsecond, maxSyncGap)))
+		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, maxSyncGap))
 	}
 	return clock.Never
 }

@@ -8,8 +8,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/drover-kv/drover/internal/base/trial"
 )
 
 // The calls are raw ones, for the reasons that package rawio and longWait give.
@@ -73,13 +71,6 @@ func (s *set) appendReady(ready []int, timeoutMillis int) []int {
 
 func (s *set) poll(events *[256]unix.EpollEvent, ready []int, timeoutMillis int) []int {
 	n := 0
-	if timeoutMillis > 0 && trial.Told.Load() != 0 {
-		n, _ = unix.EpollWait(s.epoll, events[:], timeoutMillis)
-		for i := range n {
-			ready = append(ready, int(events[i].Fd))
-		}
-		return ready
-	}
 	r, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), uintptr(timeoutMillis), 0, 0)
 	if errno == 0 { // Only a signal makes it fail, such as that by which the runtime stops the world.
 		n = int(r)

@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/drover-kv/drover/internal/base/trial"
 )
 
 // A Timer sleeps for less than a millisecond, which Go's own timers cannot do on Linux. The
@@ -22,9 +20,6 @@ type Timer struct {
 func (t *Timer) Sleep(d time.Duration) {
 	if t.file == nil && t.open() != nil || t.wait(d) != nil {
 		time.Sleep(d)
-	}
-	if trial.Watch.Load() != 0 {
-		LeaveWatch()
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/cores"
-	"github.com/drover-kv/drover/internal/base/trial"
 	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 )
 
@@ -59,9 +58,6 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 		now := h.db.FileReadTime()
 		processors := min(usual, cores.Usable()+1)
 		h.loop.spares.room.Store(int32(loopsFor(processors)))
-		if n := trial.Procs.Load(); n != 0 {
-			processors = int(n)
-		}
 		runtime.GOMAXPROCS(processors + spare.step(now-before, interval)) // This does nothing unless the number changes.
 		interval = diskWaitInterval
 		if now == before {

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/drover-kv/drover/internal/base/trial"
 	"github.com/drover-kv/drover/internal/net/poll"
 )
 
@@ -38,7 +37,7 @@ type spares struct {
 
 // ended follows each round. After a long one, it sees that some spare keeps watch.
 func (s *spares) ended(took time.Duration) {
-	if awake := s.awake.Load(); trial.NoSpare.Load() == 0 && took > longRound && awake == s.working.Load() && awake+1 < s.room.Load() {
+	if awake := s.awake.Load(); took > longRound && awake == s.working.Load() && awake+1 < s.room.Load() {
 		select {
 		case s.wanted <- struct{}{}:
 		default:
@@ -65,7 +64,7 @@ func (s *spares) serve(ctx context.Context, round func()) {
 			return
 		}
 		s.awake.Add(1)
-		for used := sinceStart(); ctx.Err() == nil && trial.NoSpare.Load() == 0 && sinceStart()-used < standBy && s.awake.Load() < s.room.Load(); {
+		for used := sinceStart(); ctx.Err() == nil && sinceStart()-used < standBy && s.awake.Load() < s.room.Load(); {
 			if wait, ok := s.claim(sinceStart()); !ok {
 				timer.Sleep(wait)
 				continue

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/drover-kv/drover/internal/base/trial"
 )
 
 // timeSlice is the shortest that Linux allows.
@@ -20,18 +18,12 @@ const timeSlice = 100 * time.Microsecond
 // The request needs no privilege, and gives the process no larger share of the CPU. Linux ignores it
 // before 6.12, and a failure costs only that wait. See journal/measurements/cpu-budget.md.
 func shortenTimeSlices() {
-	long := trial.LongSlice.Load()
-	trial.Changed.Store(new(func() {
-		if trial.LongSlice.Load() != long {
-			shortenTimeSlices()
-		}
-	}))
 	for range 2 { // The second pass finds a thread that began during the first.
 		threads, _ := os.ReadDir("/proc/self/task")
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
 			if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-				attr.Runtime = uint64(timeSlice) * uint64(1-long)
+				attr.Runtime = uint64(timeSlice)
 				_ = unix.SchedSetAttr(id, attr, 0)
 			}
 		}
