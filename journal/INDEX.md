@@ -101,6 +101,7 @@ Written by `go run ./tools/journal`.
 - [Spaces, and writing behind](decisions/spaces.md)
 - [Splitting the replica by its state](decisions/splitting-the-replica.md)
 - [A write carries a time on its range's clock](decisions/stamps.md)
+- [The cost of being awake](decisions/staying-awake.md)
 - [A steady path around the Raft library](decisions/steady-path.md)
 - [What a write costs the event loop](decisions/thin-path.md)
 - [One conditional transaction, coordinated by its first key's leader](decisions/transactions.md)
