@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -62,4 +63,16 @@ func (c *Client) Persist(ctx context.Context, key []byte) (found bool, err error
 func (c *Client) TTL(ctx context.Context, key []byte) (ttl time.Duration, found bool, err error) {
 	resp, found, err := c.do(ctx, TTL(key).req)
 	return time.Duration(resp.Number) * time.Millisecond, found, err
+}
+
+// IncrementWithTTL is Increment, and has a key that it creates expire after ttl. So it counts within a window, as a rate limiter does.
+func (c *Client) IncrementWithTTL(ctx context.Context, key []byte, delta int64, ttl time.Duration) (int64, error) {
+	if ttl <= 0 {
+		return 0, fmt.Errorf("%w: the time to live must be positive", ErrInvalid)
+	}
+	result, err := c.Commit(ctx, If().Then(PutIfAbsent(key, []byte("0")).WithTTL(ttl), Increment(key, delta)))
+	if err != nil {
+		return 0, err
+	}
+	return result.Results[1].Number, nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/routing/together"
 )
 
 const (
@@ -147,4 +150,17 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, limit int) iter.Se
 			req.Key = page.Resume
 		}
 	}
+}
+
+// DeleteRange deletes the keys from start up to but not including end, and returns how many it has deleted. An empty end means no upper bound.
+// It removes every key that exists throughout, a few thousand at a time, and not at one instant. After an error some may be gone, and it can be called again.
+func (c *Client) DeleteRange(ctx context.Context, start, end []byte) (deleted int64, err error) {
+	deleted, err = together.DeleteRange(start, end, func(req wire.Request) (wire.Response, error) {
+		resp, _, err := c.do(ctx, req)
+		return resp, err
+	})
+	if deleted > 0 && errors.Is(err, ErrNotApplied) { // That is true of the last page, and not of the call.
+		err = fmt.Errorf("%w: %d keys were deleted, and then: %w", ErrUnknown, deleted, cmp.Or(ctx.Err(), errors.New(router.Reason(err))))
+	}
+	return deleted, err
 }

@@ -175,9 +175,6 @@ type Tx struct {
 	err    error          // Of the first read that has failed.
 }
 
-// longestCompared is the longest value that Transact sends back whole. For a longer one it sends a digest.
-const longestCompared = 256
-
 // Get returns the value of key, and whether it has one. It sees the run's own writes, and gives the same answer each time.
 func (tx *Tx) Get(key []byte) (value []byte, found bool, err error) {
 	if value, known := tx.known[string(key)]; known {
@@ -189,13 +186,10 @@ func (tx *Tx) Get(key []byte) (value []byte, found bool, err error) {
 		return nil, false, err
 	}
 	key, kept := bytes.Clone(key), append([]byte{}, value...)
-	read := Equal(key, kept)
 	if !found {
-		read, kept = Absent(key), nil
-	} else if len(value) > longestCompared {
-		read.cond.Test, read.cond.Value = wire.HasDigest, new(wire.DigestOf(value))[:]
+		kept = nil
 	}
-	tx.known[string(key)], tx.reads = kept, append(tx.reads, read)
+	tx.known[string(key)], tx.reads = kept, append(tx.reads, Condition{wire.Holding(key, kept, found)})
 	return value, found, nil
 }
 

@@ -33,11 +33,7 @@ check($db->set("php:a", "1", ["nx", "ex" => 3600]), true);
 check($db->multi()->set("php:a", "2")->discard(), true);
 check($db->get("php:a"), "1");
 
-// It waits for the queued commands' replies even after EXECABORT, as it does with Redis.
-$db->setOption(Redis::OPT_READ_TIMEOUT, 1);
-throws("a transaction", fn() => $db->multi()->set("php:a", "2")->exec());
-$db = new Redis();
-$db->connect(getenv("REDIS_HOST"), (int) getenv("REDIS_PORT"));
+check($db->multi()->incr("php:a")->decr("php:a")->exec(), [2, 1]);
 
 // After an ordinary error, a scan would return false, as at its end.
 foreach ([[], ["php:*"], ["php:*", 10]] as $options) {

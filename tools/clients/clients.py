@@ -24,8 +24,11 @@ class Clients(unittest.TestCase):
         db = redis.Redis.from_url(URL)
         self.assertTrue(db.set("python:a", 1, nx=True, ex=3600))
         self.assertEqual(db.pipeline(transaction=False).incr("python:a").getset("python:a", 7).ttl("python:a").execute(), [2, b"2", -1])
-        with self.assertRaisesRegex(redis.ResponseError, "no transactions"):
-            db.pipeline().set("python:a", 0).execute()
+        self.assertEqual(db.pipeline().set("python:a", 0).incrby("python:a", 7).incr("python:z").execute(), [True, 7, 1])
+        with db.lock("python:lock", timeout=3600) as lock:
+            self.assertFalse(db.lock("python:lock").acquire(blocking=False))
+            self.assertTrue(lock.extend(3600))
+        self.assertFalse(db.exists("python:lock"))
         self.assertEqual(db.get("python:a"), b"7")
         self.assertEqual(db.info()["server_name"], "drover")
 
@@ -54,9 +57,9 @@ class Clients(unittest.TestCase):
         self.assertTrue(cache.touch("report", 0.2))
         self.eventually(lambda: cache.get("report") is None)
         self.assertEqual(cache.delete_pattern("hit*"), 1)
-        with self.assertRaisesRegex(redis.ResponseError, "no transactions"):
-            cache.set_many({"many": 1})
-        self.assertIsNone(cache.get("many"))
+        with cache.lock("turn"):
+            cache.set_many({"many": 1, "more": 2})
+        self.assertEqual(cache.get_many(["many", "more", "turn"]), {"many": 1, "more": 2})
 
     def test_flask_cache(self):
         app = flask.Flask(__name__)

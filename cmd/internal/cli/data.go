@@ -96,12 +96,29 @@ func putCommand() *cobra.Command {
 }
 
 func delCommand() *cobra.Command {
-	return dataCommand(&cobra.Command{
-		Use:     "del KEY",
-		Short:   "Delete a key",
-		Example: "  drover del greeting",
-		Args:    ArgCount(1),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
+	var span bool
+	cmd := &cobra.Command{
+		Use:     "del KEY | --range START END",
+		Short:   "Delete a key, or all from START up to but not including END",
+		Example: "  drover del greeting\n  drover del --range event/2025 event/2026",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if span {
+				return ArgCount(2)(cmd, args)
+			}
+			return ArgCount(1)(cmd, args)
+		},
+	}
+	cmd.Flags().BoolVar(&span, "range", false, "delete a span of keys, not at one instant; an empty END is no bound")
+	return dataCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if span {
+			deleted, err := c.DeleteRange(ctx, []byte(args[0]), []byte(args[1]))
+			if errors.Is(err, client.ErrUnknown) {
+				return fmt.Errorf("%v; run the command again", err)
+			} else if err == nil {
+				fmt.Printf("Deleted %s.\n", count(int(deleted), "key"))
+			}
+			return err
+		}
 		ctx, cancel := context.WithTimeout(ctx, requestWait)
 		defer cancel()
 		return c.Delete(ctx, []byte(args[0]))

@@ -53,7 +53,8 @@ const (
 	ReturnOld
 
 	// ReturnTTL has a Get answer with no value. The response's Number is the milliseconds
-	// that the key has left, or zero if it never expires.
+	// that the key has left, or zero if it never expires. With KeysOnly too, the Value is the
+	// Number for the condition HasDeadline, as codec.AppendInt writes it.
 	//
 	// A node's own backup also sets it on a Scan, which no client may. That response's Value
 	// holds such a number for each pair, as codec.AppendInt writes it.
@@ -87,6 +88,9 @@ const (
 	// Watch has a Get answer with the Number for the condition Untouched.
 	Watch
 
+	// PastGate says that the sender has heard of version.Transactions, which the receiver may not have yet.
+	PastGate
+
 	flagLimit
 )
 
@@ -107,7 +111,9 @@ func (o Options) check(op Op) error {
 	takesTTL := false
 	switch op {
 	case Get:
-		allowed = ReturnTTL | ReturnClock | KeysOnly | ReturnVersion | Watch
+		allowed = ReturnTTL | ReturnClock | KeysOnly | ReturnVersion | Watch | PastGate
+	case Commit, Evaluate:
+		allowed = PastGate
 	case Scan:
 		allowed = KeysOnly
 	case OrderedGet:

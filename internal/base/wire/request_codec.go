@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,9 +58,11 @@ func (q *Request) CheckSizes() error {
 		return fmt.Errorf("unknown operation %d", q.Op)
 	case key > keyLimit:
 		return fmt.Errorf("key of %d bytes is over the limit of %d", key, MaxKeyBytes)
-	case q.Op == Commit && q.Options == Options{}:
-		return q.checkCommit()
-	case value > MaxValueBytes && q.Op != Prepare:
+	case q.Op == Commit:
+		return cmp.Or(q.Options.check(q.Op), q.checkCommit())
+	case value > MaxTransactionBytes && q.Op == Evaluate:
+		return fmt.Errorf("program of %d bytes is over the limit of %d", value, MaxTransactionBytes)
+	case value > MaxValueBytes && q.Op != Prepare && q.Op != Evaluate:
 		return fmt.Errorf("value of %d bytes is over the limit of %d", value, MaxValueBytes)
 	case q.Options != Options{}, q.Op == SetGate:
 		return q.Options.check(q.Op)
@@ -88,7 +91,7 @@ func (op Op) hasValue() bool {
 	return op == Put || op == PutIfAbsent || op == PutIfPresent || op == CompareAndSet || op == Append || op.OfTransaction()
 }
 
-// longestInSection is the longest Value of a Commit that lies within the request's section, which could not hold
+// longestInSection is the longest Value of a Commit or an Evaluate that lies within the request's section, which could not hold
 // every one. A longer one follows the section, and an empty one stands in its place.
 const longestInSection = 8 << 20
 
@@ -130,7 +133,7 @@ func (q *Request) Append(b []byte) []byte {
 	if op != q.Op {
 		b = codec.AppendUint(b, uint64(q.Stamp.Milliseconds()))
 	}
-	if q.Op == Commit && (len(q.Value) == 0 || len(q.Value) > longestInSection) {
+	if (q.Op == Commit || q.Op == Evaluate) && (len(q.Value) == 0 || len(q.Value) > longestInSection) {
 		return codec.AppendBytes(codec.EndSection(codec.AppendBytes(b, ""), start), q.Value)
 	}
 	if q.Op.hasValue() {
@@ -180,7 +183,7 @@ func ReadRequest(outer *codec.Reader) Request {
 		q.Expected = readBytes(r)
 	case Increment, SetGate:
 		q.Delta = r.Int()
-	case Commit:
+	case Commit, Evaluate:
 		if q.Value == nil {
 			q.Value = readBytes(outer)
 		}

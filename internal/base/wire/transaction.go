@@ -29,7 +29,8 @@ const (
 	HasDigest // It holds a value whose Digest is Value.
 	AtLeast   // It holds a decimal int64 of at least Number. A missing key counts as 0.
 	AtMost
-	Untouched // Nothing has changed it since a Get with Watch answered Number. It may fail although nothing has.
+	Untouched   // Nothing has changed it since a Get with Watch answered Number. It may fail although nothing has.
+	HasDeadline // It expires at Number on its range's clock, or that is zero and it never does.
 
 	testLimit
 )
@@ -40,6 +41,18 @@ type Condition struct {
 	Test       Test
 	Key, Value []byte
 	Number     int64
+}
+
+// Holding returns the condition that key holds what a read has found. A long value is sent as its digest.
+func Holding(key, value []byte, found bool) Condition {
+	const longestCompared = 256
+	switch {
+	case !found:
+		return Condition{Test: Absent, Key: key}
+	case len(value) > longestCompared:
+		return Condition{Test: HasDigest, Key: key, Value: new(DigestOf(value))[:]}
+	}
+	return Condition{Test: Equal, Key: key, Value: value}
 }
 
 // A Step is a Get or a write within a transaction. Its other fields are those of a Request.
@@ -56,6 +69,11 @@ func StepOf(q *Request) Step {
 	return Step{Op: q.Op, Key: q.Key, Value: q.Value, Expected: q.Expected, Delta: q.Delta, Options: q.Options}
 }
 
+// Echo returns a step that only has text, which must not be empty, as its outcome. So a retry gets that too.
+func Echo(key, text []byte) Step {
+	return Step{Op: Get, Key: key, Value: text, Options: Options{Flags: KeysOnly}}
+}
+
 // A Transaction is the Value of a Commit. If all its conditions hold, its steps are taken in order, at one instant.
 // A step whose own condition does not hold, such as a PutIfAbsent, has the outcome No and stops no other.
 //
@@ -69,6 +87,10 @@ type Transaction struct {
 
 	// Lenient makes NotInteger the outcome of its own step only, as in Redis.
 	Lenient bool
+
+	// Tentative has the session forget a No, so that the sender can try another transaction under the same ID.
+	// Plain writes of the home's keys give way to that for a moment.
+	Tentative bool
 }
 
 // Request returns the Commit of t, which must not be empty. The range of its first step's key coordinates it.
@@ -176,7 +198,7 @@ func (q *Request) checkCommit() error {
 
 // Append appends t's encoding to b.
 func (t *Transaction) Append(b []byte) []byte {
-	b = codec.AppendCount(codec.AppendBool(slices.Grow(b, t.Bytes()), t.Lenient), len(t.Conditions))
+	b = codec.AppendCount(codec.AppendBool(codec.AppendBool(slices.Grow(b, t.Bytes()), t.Lenient), t.Tentative), len(t.Conditions))
 	for _, c := range t.Conditions {
 		b = codec.AppendUint(codec.AppendUint(b, c.Place), c.Test)
 		b = codec.AppendInt(codec.AppendBytes(codec.AppendBytes(b, c.Key), c.Value), c.Number)
@@ -199,7 +221,7 @@ func ReadTransaction(r *codec.Reader) Transaction {
 		}
 		return n
 	}
-	t := Transaction{Lenient: r.Bool(), Conditions: make([]Condition, count())}
+	t := Transaction{Lenient: r.Bool(), Tentative: r.Bool(), Conditions: make([]Condition, count())}
 	for i := range t.Conditions {
 		t.Conditions[i] = Condition{Place: codec.Uint[uint32](r), Test: codec.Uint[Test](r), Key: readBytes(r), Value: readBytes(r), Number: r.Int()}
 	}
@@ -241,16 +263,30 @@ func AppendOutcome(b []byte, place uint32, o Outcome) []byte {
 func ReadOutcomes(b []byte, steps int) ([]Outcome, error) {
 	outcomes, r := make([]Outcome, steps), codec.NewReader(b)
 	for r.More() {
-		head := codec.Uint[uint32](r)
-		o := Outcome{Code: Code(head >> 1 & 3)}
-		if head&1 != 0 {
-			o.Number, o.Value = r.Int(), readBytes(r)
-		}
-		if place := int(head >> 3); place < steps {
+		if place, o := readOutcome(r); place < steps {
 			outcomes[place] = o
 		} else {
 			r.Fail()
 		}
 	}
 	return outcomes, r.Close()
+}
+
+// FindOutcome is ReadOutcomes for one step.
+func FindOutcome(b []byte, place int) Outcome {
+	for r := codec.NewReader(b); r.More(); {
+		if at, o := readOutcome(r); at == place {
+			return o
+		}
+	}
+	return Outcome{}
+}
+
+func readOutcome(r *codec.Reader) (place int, o Outcome) {
+	head := codec.Uint[uint32](r)
+	o.Code = Code(head >> 1 & 3)
+	if head&1 != 0 {
+		o.Number, o.Value = r.Int(), readBytes(r)
+	}
+	return int(head >> 3), o
 }

@@ -20,7 +20,7 @@ type clusterVersion struct {
 	tooOld  atomic.Pointer[error] // Set once the cluster is known to be ahead of this binary.
 }
 
-// ClusterVersion returns the cluster's version, as far as this node has heard. It never blocks.
+// ClusterVersion returns the cluster's version, as far as this node has heard, or zero if it has never had a cluster. It never blocks.
 func (a *Agent) ClusterVersion() version.Version { return version.Version(a.version.current.Load()) }
 
 // LearnVersion takes in that the cluster has reached version v, and may wait for the disk. If this
@@ -61,4 +61,8 @@ func (a *Agent) markDirectory(_ context.Context, v version.Version) (rpc.None, e
 		return rpc.None{}, err
 	}
 	return rpc.None{}, a.cfg.MarkDirectory(v)
+}
+
+func (a *Agent) hearOfRise(_ context.Context, v version.Version) (rpc.None, error) {
+	return rpc.None{}, a.LearnVersion(v)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -214,6 +215,8 @@ func (r *Reader) get(l *lease, at readClock, req *wire.Request, buf []byte) (_ w
 	switch value, ttl, lookup := at.open(stored); {
 	case lookup != Found:
 		return wire.Response{Code: wire.No}, lookup == overdue, err
+	case req.Options.Has(wire.ReturnTTL) && req.Options.Has(wire.KeysOnly) && ttl != 0:
+		return wire.Response{Number: statemachine.MillisLeft(ttl), Value: codec.AppendInt(nil, at.Clock+at.lag+ttl)}, false, err
 	case req.Options.Has(wire.ReturnTTL):
 		return wire.Response{Number: statemachine.MillisLeft(ttl)}, false, err
 	case req.Options.Has(wire.KeysOnly):

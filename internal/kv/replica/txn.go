@@ -19,6 +19,8 @@ func (h *txnHost) Call(req wire.Request, timeout time.Duration, done func(wire.R
 	h.env.Call(req, timeout, done)
 }
 
+func (h *txnHost) Read(work, done func()) { h.env.Read(func() error { work(); return nil }, done) }
+
 func (h *txnHost) Answer(c txn.Call, resp wire.Response) {
 	if c.Own {
 		c.Reply(resp)

@@ -52,7 +52,7 @@ func (s *State) try(part *wire.Transaction, values Values) trial {
 	for _, c := range part.Conditions {
 		if i, _ := slices.BinarySearchFunc(keys, c.Key, bytes.Compare); held[i].cut && c.Test == wire.HasDigest {
 			return trial{verdict: intent.TooLong}
-		} else if !holds(&c, held[i]) {
+		} else if !holds(&c, held[i], t.locks[i].Deadline) {
 			return trial{verdict: intent.Failed, place: c.Place}
 		}
 	}
@@ -76,7 +76,9 @@ func (s *State) try(part *wire.Transaction, values Values) trial {
 
 // take takes a step on a key that holds v, and leaves what becomes of the key in v and l.
 func (s *State) take(step *wire.Step, v *Value, l *intent.Lock) Result {
-	if step.Op == wire.Get {
+	if step.Op == wire.Get && len(step.Value) > 0 {
+		return Result{Value: step.Value} // See wire.Echo.
+	} else if step.Op == wire.Get {
 		return s.resultOfRead(step.Options, *v, l.Deadline)
 	}
 	w := writeOf(step)
@@ -87,11 +89,31 @@ func (s *State) take(step *wire.Step, v *Value, l *intent.Lock) Result {
 	return result
 }
 
+// A Held is what a key holds, for one who works out a transaction away from the key's range.
+type Held struct {
+	Value []byte
+	Found bool
+	TTL   time.Duration // In whole milliseconds. Zero is none.
+}
+
+// UnknownTTL stands for whichever one a key has, or for none. No step that tests or returns it may be given that.
+const UnknownTTL = wire.MaxTTL
+
+// Take returns what a step makes of a key, and whether it writes that.
+func Take(step *wire.Step, h Held) (_ Held, _ wire.Outcome, changed bool) {
+	s, v, l := State{clock: time.Millisecond}, Value{Bytes: h.Value, Found: h.Found}, intent.Lock{}
+	if h.Found && h.TTL != 0 {
+		l.Deadline = Deadline(s.clock, h.TTL)
+	}
+	result := s.take(step, &v, &l)
+	return Held{Value: v.Bytes, Found: v.Found, TTL: max(l.Deadline-Deadline(s.clock, 0), 0)}, wire.Outcome(result), l.Changes
+}
+
 func writeOf(step *wire.Step) Write {
 	return Write{Op: step.Op, Key: step.Key, Value: step.Value, Expected: step.Expected, Delta: step.Delta, Options: step.Options}
 }
 
-func holds(c *wire.Condition, v Value) bool {
+func holds(c *wire.Condition, v Value, deadline time.Duration) bool {
 	switch c.Test {
 	case wire.Absent:
 		return !v.Found
@@ -102,6 +124,8 @@ func holds(c *wire.Condition, v Value) bool {
 	case wire.HasDigest:
 		digest := wire.DigestOf(v.Bytes)
 		return v.Found && bytes.Equal(digest[:], c.Value)
+	case wire.HasDeadline:
+		return int64(deadline) == c.Number
 	case wire.AtLeast, wire.AtMost:
 		_, n := increment(v, 0)
 		return n.Code == wire.OK && (n.Number == c.Number || n.Number > c.Number == (c.Test == wire.AtLeast))
@@ -176,6 +200,9 @@ func (s *State) decide(w *Write, last session, values Values, b *engine.Batch) R
 		return Result{Code: wire.Invalid}
 	case intent.Failed:
 		result = Result{Code: wire.No, Number: int64(t.place)}
+		if d.Part.Tentative {
+			return result
+		}
 		kept = result
 	case intent.Spoiled:
 		result = Result{Code: wire.NotInteger, Number: int64(t.place)}

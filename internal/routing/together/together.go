@@ -1,11 +1,12 @@
-// Package together reads several keys as of one instant, and usually without the log.
+// Package together has the calls on many keys that take more than one request.
 //
-// It reads every key, and once all have answered, asks each for its version again. If none has changed, all
+// A Read gets its keys as of one instant, and usually without the log. It reads every key, and once all have answered, asks each for its version again. If none has changed, all
 // held their values at the moment between the two passes. Keys that keep changing are read by a transaction, which locks them.
 // Nothing here does I/O or reads a clock, so the Go client, the Redis port and the simulator drive the same code.
 package together
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -28,6 +29,9 @@ type Read struct {
 
 	// Done is called once, with an outcome for each step if the response is OK. Otherwise that or the error is why there are none.
 	Done func([]wire.Outcome, wire.Response, error)
+
+	// MakeRoom, if it is set, is told how long the values of a pass are so far, and the latest. An error ends the read.
+	MakeRoom func(total, latest int) error
 
 	// ValueBytes is how long the values are expected to be, until some have been read.
 	ValueBytes int
@@ -121,6 +125,9 @@ func (r *Read) hear(i int, resp wire.Response, err error) {
 	default:
 		*first = wire.Outcome{Code: resp.Code, Number: resp.Number, Value: resp.Value}
 		r.ValueBytes = max(len(resp.Value), r.ValueBytes-r.ValueBytes/16)
+		if err := r.makeRoom(r.bytes, len(resp.Value)); err != nil {
+			r.failure, r.err = new(wire.Response), err
+		}
 	}
 	r.advance()
 }
@@ -133,6 +140,13 @@ func (r *Read) lock() {
 			return
 		}
 		outcomes, err := wire.ReadOutcomes(resp.Value, len(r.Steps))
-		r.Done(outcomes, wire.Response{}, err)
+		r.Done(outcomes, wire.Response{}, cmp.Or(err, r.makeRoom(min(len(resp.Value), wire.MaxOutcomeBytes), 0)))
 	})
+}
+
+func (r *Read) makeRoom(total, latest int) error {
+	if r.MakeRoom == nil {
+		return nil
+	}
+	return r.MakeRoom(total, latest)
 }

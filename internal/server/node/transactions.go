@@ -35,12 +35,7 @@ func (e env) Call(req wire.Request, timeout time.Duration, done func(wire.Respon
 	})
 }
 
-func (e env) RangeEnd(key []byte) string {
-	if route, known := e.control.RouteOf(key); known {
-		return route.Desc.Span.End
-	}
-	return ""
-}
+func (e env) RangeEnd(key []byte) string { return programNode(e).SpanOf(key).End }
 
 // lockWarning returns what the status must say of keys that stay locked, if anything.
 func (h *storeHost) lockWarning() string {

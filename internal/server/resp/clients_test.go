@@ -33,9 +33,13 @@ func tryGoRedis(t *testing.T, options *redis.Options) {
 	want(db.SetNX(ctx, "go:a", 2, 0), ": false")
 	want(db.SetIFEQ(ctx, "go:a", 5, "1", 0), ": OK")
 	want(db.Get(ctx, "go:none"), "redis: nil")
-	if _, err := db.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Incr(ctx, "go:a").Err() }); err == nil {
-		t.Error("a transaction succeeded")
+	both, err := db.TxPipelined(ctx, func(p redis.Pipeliner) error { p.IncrBy(ctx, "go:a", 2); return p.Decr(ctx, "go:a").Err() })
+	if err != nil {
+		t.Fatal(err)
 	}
+	want(both[0], ": 7")
+	want(both[1], ": 6")
+	want(redis.NewScript("return redis.call('DECR', KEYS[1])").Run(ctx, db, []string{"go:a"}), ": 5")
 	if _, err := db.Pipelined(ctx, func(p redis.Pipeliner) error {
 		for range 100 {
 			p.IncrBy(ctx, "go:a", 2)

@@ -68,6 +68,7 @@ const everyCommand = `
 	GET => -ERR
 	MULTI => OK
 	SET a 9 => QUEUED
+	GET => -ERR
 	EXEC => -EXECABORT
 	GET a => '0'
 	DEL a a b c z "" => 4
@@ -219,9 +220,9 @@ const djangoScript = `
                 `
 
 // If this is refused, django-redis falls back on GET and SET, which lose concurrent increments.
-func TestTheIncrementOfDjangoRedisIsServed(t *testing.T) {
+func TestTheIncrementOfDjangoRedisIsServedDuringAnUpgrade(t *testing.T) {
 	const unchecked = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n  "
-	c := open(t, nil).dial()
+	c := open(t, notUpgraded).dial()
 	c.script("SET hits 1 => OK")
 	c.sendRaw(encode("EVAL", djangoScript, "1", "hits", "1"))
 	if reply := c.reply(); reply != "2" {
@@ -264,7 +265,7 @@ func TestAnUndecidedScriptIsNotSentAgain(t *testing.T) {
 		var sent atomic.Int32
 		d := open(t, func(d *frontend) {
 			d.fake.before = func(req wire.Request, _ time.Duration) error {
-				if req.Op == wire.Increment {
+				if req.Op == wire.Evaluate {
 					sent.Add(1)
 					return router.ErrUnknown
 				}
@@ -304,9 +305,9 @@ func TestOnlyDjangoRedisGetsUnusualErrors(t *testing.T) {
 }
 
 func TestAFeatureThatIsLeftOutIsNamed(t *testing.T) {
-	c := open(t, nil).dial()
+	c := open(t, notUpgraded).dial()
 	for line, want := range map[string]string{
-		"EVALSHA abc 0": "-ERR unknown command 'evalsha': Drover runs no Lua", "HSET a b c": "no hashes", "WATCH a": "no transactions",
+		"FCALL abc 0": "-ERR unknown command 'fcall': Drover has no functions", "HSET a b c": "no hashes", "WATCH a": "drover upgrade finish",
 		"NOSUCH": "-ERR unknown command 'nosuch'\r\n", "CLUSTER SLOTS": "cluster",
 	} {
 		c.send(line)
@@ -331,7 +332,7 @@ func TestEachReplyIsObservedOnce(t *testing.T) {
 		GET a => '1'
 		SET b 1 => OK
 		GET down => -TRYAGAIN
-		MSET c 1 d refused => -UNKNOWN
+		MSET c 1 d lost => -UNKNOWN
 		PING => PONG
 		NOSUCH => -ERR
 		GET => -ERR`)

@@ -152,7 +152,7 @@ func (b *creditless) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
 
 // dialCreditless connects to a frontend whose Backend has no credit for "late" until giveCredit.
 func dialCreditless(t *testing.T) (c *client, backend *creditless, giveCredit func()) {
-	backend = &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
+	backend = &creditless{counting: counting{fake: newFake()}, credit: make(chan struct{})}
 	d := open(t, func(d *frontend) { d.Backend, d.budget = backend, time.Hour })
 	giveCredit = sync.OnceFunc(func() { close(backend.credit) })
 	t.Cleanup(giveCredit)
@@ -161,7 +161,7 @@ func dialCreditless(t *testing.T) (c *client, backend *creditless, giveCredit fu
 
 func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.T) {
 	c, _, giveCredit := dialCreditless(t)
-	c.send("SET z 1", "MSET y 2 late 3", "GET late")
+	c.send("SET z 1", "MSET late 3 y 2", "GET late")
 	c.expect("OK")
 	giveCredit()
 	c.expect("OK", "'3'")

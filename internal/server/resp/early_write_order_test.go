@@ -102,7 +102,7 @@ func TestAWriteBehindAFullPipelineDoesNotPassOneThatWasRefused(t *testing.T) {
 			case string(req.Value) == "refused":
 				<-sent
 				return router.ErrNotApplied
-			case string(req.Key) == "slow":
+			case string(req.Key) == "slow" && !req.Options.Has(wire.KeysOnly): // The first of the two passes.
 				close(full)
 				<-proceed
 			}

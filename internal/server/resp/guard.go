@@ -3,6 +3,7 @@ package resp
 import (
 	"hash/maphash"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -53,6 +54,14 @@ func (g *guard) bar(key []byte, cause uint64) {
 			g.rest = &keyFilter{seed: maphash.MakeSeed()}
 		}
 		g.rest.add(key, cause)
+	}
+}
+
+func (g *guard) barAll(cause uint64) {
+	g.latest = max(g.latest, cause)
+	g.rest = &keyFilter{seed: maphash.MakeSeed(), cause: g.latest}
+	for i := range g.rest.bits {
+		g.rest.bits[i] = math.MaxUint64
 	}
 }
 
@@ -139,8 +148,8 @@ func (g *guard) admit(c *command) {
 	if g.empty() {
 		return
 	}
-	for i := range c.parts {
-		c.barredBy = max(c.barredBy, g.barring(c.parts[i].Key))
+	for key := range c.keys {
+		c.barredBy = max(c.barredBy, g.barring(key))
 	}
 	if c.barredBy != 0 || c.scan != nil && g.barsAny(c.scan.covers) {
 		c.fail(tryAgain, behindFailedWrite)
@@ -149,15 +158,19 @@ func (g *guard) admit(c *command) {
 
 // finish takes each command as it ends, and bars its keys if it is a write that has failed. One that the guard
 // has refused bars them no longer than it was barred itself. Otherwise keys in constant use would be refused for ever.
+// So does an atom that has held up the reader in vain, or each like it in a long pipeline would take its whole time.
 func (g *guard) finish(c *command) {
-	if !c.failedWrite() {
+	if !c.failedWrite() && !(c.awaited && c.failed == tryAgain) {
 		return
 	}
 	cause := c.barredBy
 	if cause == 0 {
 		cause = c.place
 	}
-	for i := range c.parts {
-		g.bar(c.parts[i].Key, cause)
+	for key := range c.keys {
+		g.bar(key, cause)
+	}
+	if c.shape == deletion {
+		g.barAll(cause)
 	}
 }

@@ -61,6 +61,7 @@ func TestCommandsThatWereNotSentAfterAnUnknownWriteAreRefused(t *testing.T) {
 func TestADeleteIsNotCalledRefusedOnceACommandHasPassedIt(t *testing.T) {
 	passed := make(chan struct{})
 	c := open(t, func(d *frontend) {
+		notUpgraded(d)
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			if string(req.Key) == "down" {
 				<-passed

@@ -99,7 +99,7 @@ func TestAWriteThatLosesItsReplyAppliesOnceForEachSending(t *testing.T) {
 }
 
 func TestGoRedisGetsTheReasonForATransactionAndKeepsItsConnection(t *testing.T) {
-	ctx, db := t.Context(), redis.NewClient(&redis.Options{Addr: open(t, nil).addr, ReadTimeout: time.Minute})
+	ctx, db := t.Context(), redis.NewClient(&redis.Options{Addr: open(t, notUpgraded).addr, ReadTimeout: time.Minute})
 	defer db.Close()
 	conn := db.Conn()
 	defer conn.Close()
@@ -111,7 +111,7 @@ func TestGoRedisGetsTheReasonForATransactionAndKeepsItsConnection(t *testing.T) 
 			}
 			return nil
 		})
-		if got := conn.Get(ctx, "a"); !redis.HasErrorPrefix(err, errNoTransactions) || got.Val() != "kept" {
+		if got := conn.Get(ctx, "a"); !redis.HasErrorPrefix(err, "EXECABORT a transaction or a script needs cluster version") || got.Val() != "kept" {
 			t.Errorf("a transaction of %d ended with %v, and then %v", depth, err, got)
 		}
 	}

@@ -77,7 +77,7 @@ func FuzzParser(f *testing.F) {
 func FuzzConnection(f *testing.F) {
 	seed(f)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		backend := &fake{data: map[string][]byte{}}
+		backend := newFake()
 		s := newServer(Config{Backend: backend, Cluster: backend})
 		near, far := net.Pipe()
 		go io.Copy(io.Discard, near)

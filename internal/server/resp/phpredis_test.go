@@ -58,7 +58,7 @@ func TestOtherClientsGetAnOrdinaryErrorForAFailedScan(t *testing.T) {
 		{"SCAN x => -ERR", "SCAN -1 => -ERR", "SCAN 0 COUNT 0 => -ERR", "SCAN => -ERR"},
 		{"hscan key 0 => -ERR", "HSCAN key 0 MATCH a* COUNT 10 => -ERR", "HSCAN key => -ERR"},
 		{"SCAN 7 COUNT 10 MATCH * => -ERR\nPING => PONG"},
-		{"MULTI => OK", "SCAN 7 => QUEUED", "DISCARD => OK"},
+		{"MULTI => OK", "SCAN 7 => -ERR", "DISCARD => OK"},
 		{"COMMAND DOCS => []", "SCAN 7 => -ERR"},
 		{"HELLO 4 => -NOPROTO", "SCAN 7 => -ERR"},
 		{"CLIENT SETINFO LIB-NAME jedis => OK", "SELECT 1 => -ERR", "SCAN 0 => -ERR", "SELECT 0 => OK"},

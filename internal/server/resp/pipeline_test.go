@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/rawio"
 	"github.com/drover-kv/drover/internal/routing/router"
@@ -57,10 +59,12 @@ func TestAPipelineActsAsIfRunInOrder(t *testing.T) {
 
 func TestCommandsOnOtherKeysRunConcurrently(t *testing.T) {
 	var all sync.WaitGroup
-	all.Add(5)
+	all.Add(6)
 	c := open(t, func(d *frontend) {
-		d.fake.before = func(wire.Request, time.Duration) error {
-			all.Done()
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Key) != "c" && !req.Options.Has(wire.KeysOnly) { // Those come second within their commands.
+				all.Done()
+			}
 			all.Wait()
 			return nil
 		}
@@ -68,6 +72,7 @@ func TestCommandsOnOtherKeysRunConcurrently(t *testing.T) {
 	c.script(`
 		SET a 1 => OK
 		MSET b 1 c 1 => OK
+		MGET f g => [nil nil]
 		RANGE d e => []
 		GET e => nil`)
 }
@@ -88,7 +93,11 @@ func fickle(d *frontend) {
 }
 
 func TestErrorsSayWhetherAnythingWasApplied(t *testing.T) {
-	c := open(t, fickle).dial()
+	wantErrors(open(t, fickle).dial(), "-TRYAGAIN")
+	wantErrors(open(t, func(d *frontend) { fickle(d); notUpgraded(d) }).dial(), "-UNKNOWN")
+}
+
+func wantErrors(c *client, ofOneKeyRefused string) {
 	// One at a time, since a failure also ends the commands that are behind it on its key.
 	for line := range strings.Lines(`SET a refused => -TRYAGAIN
 		SET a 1 => OK
@@ -96,8 +105,8 @@ func TestErrorsSayWhetherAnythingWasApplied(t *testing.T) {
 		MGET a down => -TRYAGAIN
 		RANGE down e => -TRYAGAIN
 		DEL missing down => -TRYAGAIN
-		MSET b 1 c refused => -UNKNOWN
-		DEL a down => -UNKNOWN
+		MSET b 1 c refused => ` + ofOneKeyRefused + `
+		DEL a down => ` + ofOneKeyRefused + `
 		SET e lost => -UNKNOWN`) {
 		c.script(line)
 	}
@@ -120,6 +129,7 @@ func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
 func TestNothingTakesThePlaceOfAFailedPartWhileTheRestOfItsWriteIsAtWork(t *testing.T) {
 	refused, proceed := make(chan bool), make(chan bool)
 	d := open(t, func(d *frontend) {
+		notUpgraded(d)
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			switch string(req.Value) {
 			case "refused":
@@ -262,18 +272,21 @@ func TestSilentConnectionsDoNotEvictAClient(t *testing.T) {
 }
 
 func TestAReadThatHasFailedAsksForNoMoreValues(t *testing.T) {
-	backend := &counting{fake: &fake{data: map[string][]byte{"big": make([]byte, wire.MaxValueBytes)}}}
-	c := open(t, func(d *frontend) { d.Backend, d.Quota = backend, withBytes(4<<20) }).dial()
-	c.script("MGET" + strings.Repeat(" big", 30) + " => -TRYAGAIN")
-	if n := backend.pushed.Load(); n > 5 {
-		t.Errorf("%d values were read, though only four fit", n)
+	for _, cluster := range []version.Version{version.Previous, version.Binary} {
+		backend := &counting{fake: newFake()}
+		backend.data["big"] = make([]byte, wire.MaxValueBytes)
+		c := open(t, func(d *frontend) { d.Backend, d.Quota, d.fake.version = backend, withBytes(4<<20), cluster }).dial()
+		c.script("MGET" + strings.Repeat(" big", 30) + " => -TRYAGAIN")
+		if n := backend.pushed.Load(); n > 5 || n == 0 {
+			t.Errorf("at %v, %d values were read, though four fit", cluster, n)
+		}
 	}
 }
 
 func TestTheRouterIsWarnedOfLargeReadsOnlyWhenMemoryIsShort(t *testing.T) {
 	for budget, want := range map[int64]bool{64 << 20: false, 2 << 20: true} {
-		backend := &counting{fake: &fake{data: map[string][]byte{}}}
-		c := open(t, func(d *frontend) { d.Backend, d.Quota = backend, withBytes(budget) }).dial()
+		backend := &counting{fake: newFake()}
+		c := open(t, func(d *frontend) { notUpgraded(d); d.Backend, d.Quota = backend, withBytes(budget) }).dial()
 		c.script("EXISTS a b c d e f g h => 0")
 		if got := backend.expected.Load(); got > 0 != want {
 			t.Errorf("with a budget of %d bytes, the router was to expect %d", budget, got)
@@ -350,4 +363,9 @@ func TestShutdownAnswersAllThatItHasRead(t *testing.T) {
 	busy.expect("OK")
 	busy.expect(slices.Repeat([]string{"PONG"}, pings)...)
 	busy.expect("closed")
+}
+
+func (b *counting) StartFor(party admission.Party, req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+	b.pushed.Add(1)
+	b.fake.StartFor(party, req, timeout, done)
 }

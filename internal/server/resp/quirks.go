@@ -3,8 +3,6 @@ package resp
 import (
 	"bytes"
 	"strings"
-
-	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // This file has all that depends on which library a client is. Two libraries would turn
@@ -22,23 +20,6 @@ const (
 	// as the reply to the next command. See journal/bugs/phpredis-scan-shifts-replies.md.
 	ofPhpredis
 )
-
-// incrementScripts are the two forms of django-redis's script, without white space, and the flags of the Increment that each stands for.
-var incrementScripts = map[string]wire.Flags{
-	"returnredis.call('INCRBY',KEYS[1],ARGV[1])": 0,
-	"localexists=redis.call('EXISTS',KEYS[1])if(exists==1)thenreturnredis.call('INCRBY',KEYS[1],ARGV[1])elsereturnfalseend": wire.IfPresent,
-}
-
-const maxScriptBytes = 1 << 10
-
-func buildEval(c *conn, args [][]byte) *command {
-	if len(args) == 4 && len(args[0]) <= maxScriptBytes && is(args[1], "1") {
-		if flags, known := incrementScripts[string(bytes.Join(bytes.Fields(args[0]), nil))]; known {
-			return adding(+1)(c, args[2:]).withOptions(wire.Options{Flags: flags})
-		}
-	}
-	return refusing(unknownCommand("eval"))
-}
 
 // scanCursorAt has the commands whose errors phpredis misreads, and which argument is their cursor. Drover has only the first.
 var scanCursorAt = map[string]int{"SCAN": 1, "HSCAN": 2, "SSCAN": 2, "ZSCAN": 2}

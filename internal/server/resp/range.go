@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/together"
 )
 
 // A scan is the state of a command that reads a span of keys: RANGE, SCAN, KEYS or DBSIZE.
@@ -85,4 +86,47 @@ func (p *pipeline) startPage(c *command, from []byte) {
 		}
 		p.requestEnded(c)
 	})
+}
+
+func buildDelRange(_ *conn, args [][]byte) *command {
+	if max(len(args[0]), len(args[1])) > wire.MaxBoundBytes {
+		return refusing(errLongKey)
+	}
+	return &command{op: wire.Commit, shape: deletion, scan: &scan{start: args[0], end: args[1]}}
+}
+
+func buildFlush(_ *conn, args [][]byte) *command {
+	if len(args) > 0 && !is(args[0], "SYNC") && !is(args[0], "ASYNC") {
+		return refusing(errSyntax)
+	}
+	return &command{op: wire.Commit, shape: deletion, scan: new(scan), text: []byte(okReply)}
+}
+
+// deleteRange is run by the reader, so that no later command can meet it. It goes on for as long as each page succeeds in time, and its client waits.
+func (p *pipeline) deleteRange(c *command) {
+	p.pause()
+	defer p.resume()
+	deleted, _ := together.DeleteRange(c.scan.start, c.scan.end, func(req wire.Request) (wire.Response, error) {
+		if req.Op == wire.Commit {
+			req.Options.Flags = wire.PastGate
+		}
+		r, err := p.call(req, &command{deadline: clock.Now().Add(p.server.budget)})
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if err != nil || r.Code != wire.OK || req.Op == wire.Commit {
+			c.note(&r, err)
+		}
+		if clock.Now() > c.deadline && (!p.open() || p.tcp != nil && p.tcp.PeerClosed()) {
+			c.fail(tryAgain, "the connection is closing") // It could delete what its client writes next.
+		}
+		if c.failed != "" {
+			return r, errUnwanted
+		}
+		return r, nil
+	})
+	p.mu.Lock()
+	if c.text == nil {
+		c.text = appendInt(nil, deleted)
+	}
+	p.requestEnded(c)
 }

@@ -3,8 +3,8 @@
 //
 // Commands of one connection run concurrently. Those on one key go through a router.KeyQueue,
 // and so take effect in the order sent. Replies go out in order. An error that
-// starts with UNKNOWN means that the command may have been applied, in whole or
-// in part; any other means that none of it was, or will be. quirks.go has two exceptions to that spelling.
+// starts with UNKNOWN means that the command may have been applied; any other means
+// that none of it was, or will be, unless a script has raised it. quirks.go has two exceptions to that spelling.
 //
 // The caller supplies a Backend, which is a router.Router or stands in front of one, and a Cluster.
 package resp
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/quota"
@@ -45,6 +46,8 @@ type Cluster interface {
 	// StretchEnd returns the first key of a range that lies a few ranges after from, or nil if
 	// there is none. It is always greater than from, however stale. It does not block.
 	StretchEnd(from []byte) []byte
+	// ClusterVersion returns the latest that the node has heard of, or zero if it has yet to join. It does not block.
+	ClusterVersion() version.Version
 }
 
 // Access is what a connection may do.

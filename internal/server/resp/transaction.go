@@ -1,43 +1,191 @@
 package resp
 
-// A transaction is what a connection has sent since MULTI. None is carried out yet. It is answered as Redis answers one that
-// it discards, a form that every library knows: they send a transaction's commands without a look at the reply to MULTI.
-type transaction struct{}
+import (
+	"cmp"
+	"fmt"
+	"slices"
 
-const errNoTransactions = "EXECABORT Transaction discarded: Drover has no transactions, so none of its commands was applied"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	// maxKeptBytes bounds what a connection has queued and watched, as the parser counts it. It must leave the pipeline room for EXEC.
+	maxKeptBytes = maxPipelineBytes - 2<<20
+	maxWatched   = 1 << 13
+
+	errDiscarded = "EXECABORT Transaction discarded because of previous errors."
+)
+
+// A transaction is what a connection has sent since MULTI.
+type transaction struct {
+	queued  []queued
+	held    int    // Bytes reserved for those.
+	refusal string // Once a command has been refused, the reply to EXEC.
+}
+
+type queued struct {
+	verb *verb
+	args [][]byte
+}
 
 // queues reports whether a command waits for EXEC. The others are carried out at once, as in Redis.
 func (*transaction) queues(v *verb) bool {
-	return v.name != "exec" && v.name != "discard" && v.name != "multi" && v.name != "quit"
+	return !slices.Contains([]string{"exec", "discard", "multi", "watch", "quit"}, v.name)
 }
 
-// queue takes a command that its client may send, and that has the right number of arguments.
-func (*transaction) queue(*verb, [][]byte) *command { return replying([]byte("+QUEUED\r\n")) }
+// spansKeys has the commands that go through a span of keys, which no transaction can do at one instant.
+var spansKeys = []string{"range", "scan", "keys", "dbsize", "delrange", "flushdb", "flushall"}
 
-// commit returns the one command that stands for all that were queued.
-func (*transaction) commit() *command { return refusing(errNoTransactions) }
+// queue takes a command that its client may send, and that has the right number of arguments.
+func (c *conn) queue(v *verb, args [][]byte) *command {
+	switch t := c.transaction; {
+	case slices.Contains(spansKeys, v.name) || v.name == "script":
+		return refusing(fmt.Sprintf("ERR '%s' cannot be part of a transaction", v.name))
+	case v.name == "select" && string(args[0]) != "0": // The commands behind it are not meant for this database.
+		t.refusal = cmp.Or(t.refusal, "EXECABORT Drover has only database 0")
+	case c.kept()+c.reserved > maxKeptBytes:
+		return refusing("ERR the transaction is too long")
+	case t.refusal == "":
+		t.queued, t.held, c.reserved = append(t.queued, queued{v, slices.Clone(args)}), t.held+c.reserved, 0
+	}
+	return replying([]byte("+QUEUED\r\n"))
+}
+
+// kept returns the bytes that are reserved for what is queued or watched.
+func (c *conn) kept() int {
+	if c.transaction == nil {
+		return c.watchedBytes
+	}
+	return c.watchedBytes + c.transaction.held
+}
+
+// spoil takes a command that has been refused in place of being queued.
+func (c *conn) spoil(refused *command) {
+	t := c.transaction
+	if t.refusal == "" && refused.failed == tryAgain {
+		t.refusal = tryAgain + " " + refused.why
+	} else if t.refusal == "" {
+		t.refusal = errDiscarded
+	}
+	c.pipe.release(t.held)
+	t.queued, t.held = nil, 0
+}
 
 func (c *conn) multi([][]byte) *command {
 	if c.transaction != nil {
 		return refusing("ERR MULTI calls can not be nested")
 	}
 	c.transaction = new(transaction)
+	if c.toCache == c.pipe.places+1 {
+		c.transaction.refusal = "EXECABORT " + errCache
+	}
 	return ok()
 }
 
-func (c *conn) exec([][]byte) *command {
-	t := c.transaction
-	if t == nil {
-		return refusing("ERR EXEC without MULTI")
+// endTransaction leaves the bytes that were kept to the command that ends it.
+func (c *conn) endTransaction() {
+	if c.transaction != nil {
+		c.reserved += c.transaction.held
+		c.transaction = nil
+		c.unwatch(nil)
 	}
-	c.transaction = nil
-	return t.commit()
 }
 
 func (c *conn) discard([][]byte) *command {
 	if c.transaction == nil {
 		return refusing("ERR DISCARD without MULTI")
 	}
-	c.transaction = nil
+	c.endTransaction()
 	return ok()
+}
+
+func (c *conn) exec([][]byte) *command {
+	t, watches := c.transaction, c.watches
+	c.endTransaction()
+	why := c.server.unfinishedUpgrade()
+	switch {
+	case t == nil:
+		return refusing("ERR EXEC without MULTI")
+	case t.refusal != "":
+		return refusing(t.refusal)
+	case c.otherDB:
+		return refusing("EXECABORT " + errOtherDB)
+	case why == errNoCluster:
+		return withoutTransactions(c.commandOf(t, nil), why)
+	case why != nil:
+		return refusingFor("EXECABORT", why)
+	}
+	return c.commandOf(t, c.pipe.conditionsOf(watches))
+}
+
+func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
+	members := make([]*command, len(t.queued))
+	for i, q := range t.queued {
+		members[i] = q.verb.buildChecked(c, q.args)
+		members[i].resp3 = c.resp3
+		if members[i].shape == ofProgram {
+			t.queued[i] = members[i].atom.call
+		}
+	}
+	if slices.ContainsFunc(members, func(m *command) bool { return m.shape == ofProgram }) {
+		return c.newProgram(conditions, t.queued, members, true)
+	}
+	cmd := newAtom(conditions, members...)
+	if cmd.atom != nil {
+		cmd.atom.isExec = true
+	}
+	return cmd
+}
+
+// A watch is a key that EXEC must find untouched. The pipeline's lock guards it until its WATCH has finished.
+type watch struct {
+	key     []byte
+	by      *command
+	number  int64 // For wire.Untouched. It stays zero, which never holds, if the WATCH has failed.
+	present bool
+}
+
+func (c *conn) watch(keys [][]byte) *command {
+	switch why := c.server.unfinishedUpgrade(); {
+	case c.transaction != nil:
+		return refusing("ERR WATCH inside MULTI is not allowed")
+	case why != nil:
+		return c.refuseWatch(refusingFor("ERR", why))
+	}
+	cmd := &command{op: wire.Get, shape: watching, text: []byte(okReply), atom: &atom{keys: slices.Clone(keys)}}
+	if len(c.watches)+len(keys) > maxWatched || c.kept()+c.reserved > maxCommandBytes/2 {
+		cmd = refusing("ERR a connection may watch at most 8192 keys, of 6 MiB in all")
+	}
+	cmd = c.checked(withKeysChecked(cmd))
+	if cmd.atom == nil {
+		return c.refuseWatch(cmd)
+	}
+	for _, key := range keys {
+		cmd.atom.watches = append(cmd.atom.watches, &watch{key: key, by: cmd})
+	}
+	c.watches, c.watchedBytes, c.reserved = append(c.watches, cmd.atom.watches...), c.watchedBytes+c.reserved, 0
+	return cmd
+}
+
+// refuseWatch has the next EXEC fail too, since its client may not look at the reply.
+func (c *conn) refuseWatch(refusal *command) *command {
+	c.watches = append(c.watches[:min(len(c.watches), maxWatched)], &watch{by: &command{finished: true}})
+	return refusal
+}
+
+func (c *conn) unwatch([][]byte) *command {
+	c.watches, c.watchedBytes, c.reserved = nil, 0, c.reserved+c.watchedBytes
+	return ok()
+}
+
+// conditionsOf waits until the watches have begun, and returns what EXEC must test. Expiry too counts as a change.
+func (p *pipeline) conditionsOf(watches []*watch) (conditions []wire.Condition) {
+	for _, w := range watches {
+		p.await(func() bool { return w.by.finished })
+		conditions = append(conditions, wire.Condition{Test: wire.Untouched, Key: w.key, Number: w.number})
+		if w.present {
+			conditions = append(conditions, wire.Condition{Test: wire.Present, Key: w.key})
+		}
+	}
+	return conditions
 }

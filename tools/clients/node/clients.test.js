@@ -32,8 +32,8 @@ test("node-redis", async (t) => {
   assert.equal(await client.set("node:a", "1", { condition: "NX", expiration: { type: "PX", value: 3_600_000 } }), "OK");
   assert.equal(await client.set("node:a", "2", { condition: "NX" }), null);
   assert.deepEqual(await Promise.all([client.incr("node:a"), client.append("node:a", "x"), client.getDel("node:a")]), [2, 2, "2x"]);
-  await assert.rejects(client.multi().set("node:a", "3").exec(), /no transactions/);
-  await assert.rejects(client.eval("return 1"), /no Lua/);
+  assert.deepEqual(await client.multi().incr("node:a").expire("node:a", 3600).exec(), [1, 1]);
+  assert.equal(await client.eval("return redis.call('DEL', KEYS[1])", { keys: ["node:a"] }), 1);
   assert.deepEqual(await client.mGet(["node:a"]), [null]);
 
   const keys = numbered("node:scan:");
@@ -46,7 +46,7 @@ test("ioredis", async (t) => {
   t.after(() => client.disconnect());
   const replies = await client.pipeline().setex("ioredis:a", 3600, "1").incrby("ioredis:a", 4).persist("ioredis:a").ttl("ioredis:a").exec();
   assert.deepEqual(replies, [[null, "OK"], [null, 5], [null, 1], [null, -1]]);
-  await assert.rejects(client.multi().set("ioredis:a", "0").exec(), /no transactions/);
+  assert.deepEqual(await client.multi().get("ioredis:a").incr("ioredis:z").exec(), [[null, "5"], [null, 1]]);
   await assert.rejects(client.hset("ioredis:h", "f", "v"), /no hashes/);
   assert.equal(await client.get("ioredis:a"), "5");
 
@@ -107,7 +107,7 @@ test("Keyv with a time to live", async (t) => {
   assert.deepEqual(errors, []);
 
   // setMany needs MULTI.
-  assert.deepEqual(await cache.setMany([{ key: "many", value: 1 }]), [false]);
-  assert.match(errors[0].message, /no transactions/);
-  assert.equal(await cache.get("many"), undefined);
+  assert.deepEqual(await cache.setMany([{ key: "many", value: 1 }]), [true]);
+  assert.equal(await cache.get("many"), 1);
+  assert.deepEqual(errors, []);
 });

@@ -27,6 +27,7 @@ const (
 type coordinator struct {
 	*office
 	resolver *resolver
+	waiting  *waiting
 
 	serial    uint64
 	open      map[uint64]*attempt
@@ -201,14 +202,18 @@ func (co *coordinator) decide(a *attempt) {
 			d.Outcomes = a.outcomes
 		}
 	}
+	d.Part.Tentative = a.all.Tentative
 	req := *a.call.Req
-	req.Op, req.Value = wire.Decide, d.Encode()
+	req.Op, req.Value, req.Options = wire.Decide, d.Encode(), wire.Options{}
 	co.submit(&req, func(resp wire.Response) { co.conclude(a, resp) })
 }
 
 // conclude takes the answer to an attempt's Decide.
 func (co *coordinator) conclude(a *attempt, resp wire.Response) {
 	committed := resp.Code == wire.OK && resp.Number == intent.JustCommitted
+	if a.all.Tentative && resp.Code.Final() {
+		co.waiting.reserve(a.own.Conditions, resp.Code == wire.No)
+	}
 	switch {
 	case committed:
 		resp.Number, resp.Value = 0, append(a.outcomes, resp.Value...)

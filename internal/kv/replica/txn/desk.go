@@ -5,7 +5,7 @@
 //	coordinator.go  the home: from a client's Commit to its Decide; parts.go divides it among ranges
 //	resolver.go     how the decision reaches every intent, whoever dies meanwhile
 //	waiting.go      calls that meet a locked key
-//	watch.go        whether a key has changed, without a version in the data
+//	watch.go        whether a key has changed, without a version in the data; lookback.go, under an earlier leader
 //
 // It promises that a Commit is answered exactly once, that a refused one never applies, and that no calls wait for each
 // other in a circle. It does no I/O. Its timers decide only when to ask or give up, and never what an outcome is.
@@ -52,6 +52,8 @@ type Host interface {
 	// that is not final says nothing of whether req has applied. RangeEnd guesses where key's range ends.
 	Call(req wire.Request, timeout time.Duration, done func(wire.Response))
 	RangeEnd(key []byte) string
+	// Read runs work where it may wait for the disk, and then done where the replica runs.
+	Read(work, done func())
 	// SessionsHaveRoom reports whether a session may keep a long answer.
 	SessionsHaveRoom() bool
 }
@@ -95,8 +97,8 @@ func (o *office) submit(req *wire.Request, reply func(wire.Response)) {
 func NewDesk(l *view.Leader, host Host, node *Shared) *Desk {
 	d := &Desk{office: office{Leader: l, host: host, node: node}}
 	d.resolver = resolver{office: &d.office}
-	d.coordinator = coordinator{office: &d.office, resolver: &d.resolver, open: map[uint64]*attempt{}}
-	d.waiting = waiting{office: &d.office, resolver: &d.resolver}
+	d.coordinator = coordinator{office: &d.office, resolver: &d.resolver, waiting: &d.waiting, open: map[uint64]*attempt{}}
+	d.waiting = waiting{office: &d.office, resolver: &d.resolver, reserved: map[string]clock.Time{}, looks: map[look]bool{}}
 	return d
 }
 
@@ -105,6 +107,8 @@ func (d *Desk) TakesWrite(c Call) bool {
 	switch c.Req.Op {
 	case wire.Commit:
 		d.coordinator.begin(c)
+	case wire.Evaluate:
+		d.host.Answer(c, wire.Response{Code: wire.Invalid, Detail: "a store runs no programs"})
 	case wire.Ask:
 		d.host.Answer(c, d.coordinator.answer(c.Req))
 	default:

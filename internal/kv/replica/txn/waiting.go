@@ -22,6 +22,9 @@ const (
 	// resolveEvery. So a node's share one sync, and a client's next transaction does not wait behind that of its last.
 	resolveEvery = reviewEvery / 10
 
+	// reserveFor is how long a key is kept for the next try of a tentative transaction, which may never come.
+	reserveFor = maxWait / 4
+
 	lockedDetail = "a transaction has locked the key"
 )
 
@@ -43,11 +46,14 @@ type waiting struct {
 	keptUntil clock.Time
 	releasing bool // They are on their way to the replica's queue, and other writes must follow them.
 
+	reserved map[string]clock.Time // See reserve.
+
 	claimed unapplied[string]        // The keys of Prepares.
 	ending  unapplied[intent.Ticket] // Of Resolves.
 
 	written     unapplied[string] // Kept for the entries after watchesFrom.
 	watchesFrom ranges.Index      // Zero until a key is watched.
+	looks       map[look]bool     // True while it reads, and false once it has found a write.
 }
 
 type waiter struct {
@@ -117,7 +123,7 @@ func (w *waiting) takesWrite(c Call) bool {
 		if verdict := w.lockOn(req.Key); verdict == intent.Stuck {
 			w.refuse(c, verdict)
 			return true
-		} else if verdict == intent.Conflict && !mutant.On("write-passes-a-lock") {
+		} else if verdict == intent.Conflict && !mutant.On("write-passes-a-lock") || w.isReserved(req.Key) {
 			w.hold(c, "")
 			return true
 		}
@@ -128,6 +134,24 @@ func (w *waiting) takesWrite(c Call) bool {
 		}
 	}
 	return false
+}
+
+// reserve follows a tentative transaction. If it has failed, plain writes of the keys that it tested wait until
+// its next try has committed. Otherwise a busy key would always have changed again by then.
+func (w *waiting) reserve(tested []wire.Condition, failed bool) {
+	for _, c := range tested {
+		if _, reserved := w.reserved[string(c.Key)]; reserved && !failed {
+			delete(w.reserved, string(c.Key))
+			w.lookedAt = 0
+		} else if failed && len(w.reserved) < maxWaiters {
+			w.reserved[string(c.Key)] = w.Now().Add(reserveFor)
+		}
+	}
+}
+
+func (w *waiting) isReserved(key []byte) bool {
+	until, reserved := w.reserved[string(key)]
+	return reserved && !w.Due(until)
 }
 
 // lockOn returns what a write of key would meet at the end of the log: Sound, Conflict or Stuck.
@@ -222,6 +246,12 @@ func (w *waiting) drive() {
 		w.release()
 	}
 	w.releasing = false
+	for key, until := range w.reserved {
+		if w.Due(until) {
+			delete(w.reserved, key)
+			w.lookedAt = 0
+		}
+	}
 	if len(w.waiters) == 0 || w.lookedAt == w.State.Applied && !w.Due(w.due) {
 		return
 	}

@@ -10,13 +10,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
 )
 
-// The data holds no versions, so only a leader's memory can tell that a key has not changed, and only within its term.
+// The data holds no versions, so a leader's memory must tell that a key has not changed, which it can only within its term.
 // Versions does that cheaply, for the moment between two reads, and errs now and then. watches does it exactly, for as long as a client likes.
 
 // A Tenure stands for one term of one range.
@@ -80,31 +81,56 @@ func (v *Versions) Of(t Tenure, key []byte) int64 {
 // maxWatches is how many other keys must be watched on a node before it may forget a watch.
 const maxWatches = 1 << 16
 
-// watches are the keys that have not changed since a Get with wire.Watch, and the number that answered it.
+// A watchNumber answers wire.Watch. It has the low bits of the range's ID, then the last entry applied, and then whether the key was locked.
+type watchNumber int64
+
+const indexBits, rangeBits = 40, 22
+
+func numberOf(id ranges.RangeID, applied ranges.Index) watchNumber {
+	return watchNumber(id%(1<<rangeBits))<<(indexBits+1) | watchNumber(applied%(1<<indexBits))<<1
+}
+
+func (n watchNumber) index() ranges.Index         { return ranges.Index(n>>1) % (1 << indexBits) }
+func (n watchNumber) wasLocked() bool             { return n&1 != 0 }
+func (n watchNumber) isOf(id ranges.RangeID) bool { return n != 0 && n&^1 == numberOf(id, n.index()) }
+
+// watches are the keys that have not changed since a Get with wire.Watch, and the last entry that was applied by then.
 type watches struct {
 	mu              sync.Mutex
-	latest, earlier map[uint64]int64 // By a hash of the tenure and the key.
-	count           uint64
+	latest, earlier map[uint64]ranges.Index // By a hash of the tenure and the key.
 }
 
 func watchOf(t Tenure, key []byte) uint64 { return uint64(t) ^ xxhash.Sum64(key) }
 
-func (ws *watches) begin(watch uint64) int64 {
+func (ws *watches) begin(watch uint64, applied ranges.Index) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	ws.count++
-	number := cmp.Or(ws.latest[watch], ws.earlier[watch], int64(watch+ws.count<<1)|1)
+	since := cmp.Or(ws.latest[watch], ws.earlier[watch], applied)
 	if ws.latest == nil || len(ws.latest) >= maxWatches {
-		ws.latest, ws.earlier = map[uint64]int64{}, ws.latest
+		ws.latest, ws.earlier = map[uint64]ranges.Index{}, ws.latest
 	}
-	ws.latest[watch] = number
-	return number
+	ws.latest[watch] = since
 }
 
-func (ws *watches) holds(watch uint64, number int64) bool {
+// since returns zero if the key is not watched.
+func (ws *watches) since(watch uint64) ranges.Index {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	return number != 0 && number == cmp.Or(ws.latest[watch], ws.earlier[watch])
+	return cmp.Or(ws.latest[watch], ws.earlier[watch])
+}
+
+func (ws *watches) holds(watch uint64, after ranges.Index) bool {
+	since := ws.since(watch)
+	return since != 0 && since <= after
+}
+
+// backdate has a watch begin earlier, unless it has ended.
+func (ws *watches) backdate(watch uint64, since, earlier ranges.Index) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if cmp.Or(ws.latest[watch], ws.earlier[watch]) == since {
+		ws.latest[watch] = earlier
+	}
 }
 
 func (ws *watches) end(t Tenure, b *engine.Batch) {
@@ -118,7 +144,23 @@ func (ws *watches) end(t Tenure, b *engine.Batch) {
 
 func (w *waiting) watch(key []byte) int64 {
 	w.watchesFrom = cmp.Or(w.watchesFrom, w.Last)
-	return w.node.watches.begin(watchOf(TenureOf(w.Own), key))
+	w.node.watches.begin(watchOf(TenureOf(w.Own), key), w.State.Applied)
+	n := numberOf(w.Range(), w.State.Applied)
+	if w.State.Transactions().On(key) != nil { // A read waits only for the first lock that it meets.
+		n |= 1
+	}
+	return int64(n)
+}
+
+// tests reports whether no entry that has been applied has broken cond, or else whether that is still being found out.
+func (w *waiting) tests(cond *wire.Condition) (holds, reading bool) {
+	n := watchNumber(cond.Number)
+	if !n.isOf(w.Range()) {
+		return false, false
+	} else if w.node.watches.holds(watchOf(TenureOf(w.Own), cond.Key), n.index()) {
+		return true, false
+	}
+	return w.inherits(cond.Key, n)
 }
 
 // takesWatcher tests a part's conditions of wire.Untouched, since no follower can. They must hold at the end of
@@ -128,17 +170,18 @@ func (w *waiting) takesWatcher(c Call, p *intent.Prepare) bool {
 		if cond.Test != wire.Untouched {
 			continue
 		}
-		holds := w.node.watches.holds(watchOf(TenureOf(w.Own), cond.Key), cond.Number)
+		holds, reading := w.tests(&cond)
 		written := w.written.count[string(cond.Key)] > 0 && !mutant.On("watch-misses-write-in-flight")
 		switch {
-		case holds && (w.State.Applied < w.watchesFrom || written && c.Waited == 0):
+		case reading, holds && (w.State.Applied < w.watchesFrom || written && c.Waited == 0):
 			w.hold(c, "")
 		case holds && !written:
 			continue
 		case c.Req.Op == wire.Prepare:
 			w.host.Answer(c, wire.Response{Value: intent.Vote{Verdict: intent.Failed, Place: cond.Place}.Encode()})
 		default:
-			c.Req.Value = (&intent.Decide{Prepare: intent.Prepare{Attempt: p.Attempt}, Verdict: intent.Failed, Place: cond.Place}).Encode()
+			p.Part.Conditions, p.Part.Steps = nil, nil
+			c.Req.Value = (&intent.Decide{Prepare: *p, Verdict: intent.Failed, Place: cond.Place}).Encode()
 			return false
 		}
 		return true

@@ -1,0 +1,242 @@
+package program
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+const (
+	// maxOpenReads is how many of a program's declared keys are read at once.
+	maxOpenReads = 16
+
+	// keyBytes is about what a run keeps for each key, besides that and its value.
+	keyBytes = 256
+)
+
+// ErrTooLarge ends a run that alone needs more memory than all of the node's may have.
+var ErrTooLarge = errors.New("the script or transaction needs more memory than the node allows, and has changed nothing")
+
+var longestEcho [max(wire.MaxKeyBytes, maxLoggedReply)]byte
+
+var (
+	errNoMemory = errors.New("programs hold too much of the node's memory")
+	errNoTurn   = errors.New("other programs hold the node's cores")
+
+	// errBehind ends a run that needs a deadline which an earlier program of its batch is about to set.
+	errBehind = errors.New("an earlier program has yet to commit")
+)
+
+// A state is what a key is thought to hold.
+type state struct {
+	statemachine.Held
+	timed    bool          // Its TTL is known, and not just statemachine.UnknownTTL.
+	deadline time.Duration // If that was read, on the range's clock.
+	retimed  bool          // A program has changed its TTL since.
+}
+
+// A view is the keys that the programs of a batch have used so far.
+type view map[string]state
+
+// Keys are the keys of the whole cluster, as one run of a program sees and changes them. They are also its script.Host.
+type Keys struct {
+	runner       *Runner
+	view         view
+	began, until clock.Time
+
+	used       map[string]*use
+	order      []*use
+	conditions []wire.Condition
+	given      int // How many of those are the Program's own.
+
+	reserved int
+	hasTurn  bool
+	waited   time.Duration
+}
+
+// A use is what a run has done to one key.
+type use struct {
+	key []byte
+	state
+	newValue, newTTL bool
+}
+
+// Take carries out a step, which must be valid.
+func (k *Keys) Take(step wire.Step) (wire.Outcome, error) {
+	u, err := k.use(step.Key, (step.Op == wire.Put || step.Op == wire.Delete) && step.Options.Flags == 0)
+	const needsTTL = wire.ReturnTTL | wire.IfNoTTL | wire.IfTTL | wire.IfLater | wire.IfSooner
+	if err == nil && u.Found && !u.timed && step.Options.Has(needsTTL) {
+		err = k.learnTTL(u)
+	}
+	if err != nil {
+		return wire.Outcome{}, err
+	}
+	held, outcome, changed := statemachine.Take(&step, u.Held)
+	if changed {
+		setsTTL := !u.Found || !held.Found || !step.Options.Has(wire.KeepTTL) && step.Op != wire.Increment && step.Op != wire.Append
+		u.newValue, u.newTTL, u.timed = u.newValue || step.Op != wire.Expire, u.newTTL || setsTTL, u.timed || setsTTL
+		if step.Op == wire.Append {
+			err = k.Reserve(len(step.Value))
+		}
+		u.Held = held
+	}
+	return outcome, err
+}
+
+// use returns the run's own state of a key. Unless the run begins by replacing that, it must still be so at the commit.
+func (k *Keys) use(key []byte, replaces bool) (*use, error) {
+	if u := k.used[string(key)]; u != nil {
+		return u, nil
+	}
+	u := &use{key: key}
+	if !replaces {
+		if err := k.fetch([][]byte{key}); err != nil {
+			return nil, err
+		}
+		u.Held = k.view[string(key)].Held
+		u.TTL = statemachine.UnknownTTL
+		k.conditions = append(k.conditions, wire.Holding(key, u.Value, u.Found))
+	}
+	k.used[string(key)], k.order = u, append(k.order, u)
+	return u, k.Reserve(len(key) + keyBytes)
+}
+
+// fetch reads those of some keys that the view lacks.
+func (k *Keys) fetch(keys [][]byte) error {
+	for len(keys) > 0 {
+		var reqs []wire.Request
+		for ; len(keys) > 0 && len(reqs) < maxOpenReads; keys = keys[1:] {
+			if _, known := k.view[string(keys[0])]; !known {
+				reqs = append(reqs, wire.Request{Op: wire.Get, Key: keys[0]})
+			}
+		}
+		resps, err := k.read(reqs...)
+		for i := 0; i < len(resps) && err == nil; i++ {
+			k.view[string(reqs[i].Key)] = state{Held: statemachine.Held{Value: resps[i].Value, Found: resps[i].Code == wire.OK}}
+			err = k.Reserve(2 * len(resps[i].Value))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *Keys) read(reqs ...wire.Request) ([]wire.Response, error) {
+	if len(reqs) == 0 {
+		return nil, nil
+	}
+	began, resps, errs := clock.Now(), make([]wire.Response, len(reqs)), make([]error, len(reqs))
+	var open sync.WaitGroup
+	for i, req := range reqs {
+		open.Add(1)
+		k.runner.node.Start(req, max(k.until.Sub(began), 1), func(resp wire.Response, err error) {
+			if err == nil && resp.Code != wire.OK && resp.Code != wire.No {
+				err = errors.New(resp.Detail)
+			}
+			resps[i], errs[i] = resp, err
+			open.Done()
+		})
+	}
+	open.Wait()
+	k.waited += clock.Now().Sub(began)
+	return resps, cmp.Or(errs...)
+}
+
+func (k *Keys) learnTTL(u *use) error {
+	seen := k.view[string(u.key)]
+	if seen.retimed {
+		return errBehind
+	} else if !seen.timed {
+		resps, err := k.read(wire.Request{Op: wire.Get, Key: u.key, Options: wire.Options{Flags: wire.ReturnTTL | wire.KeysOnly}})
+		if err != nil {
+			return err
+		}
+		seen.timed, seen.TTL = true, time.Duration(resps[0].Number)*time.Millisecond
+		seen.deadline = time.Duration(codec.NewReader(resps[0].Value).Int())
+		k.view[string(u.key)] = seen
+	}
+	u.timed, u.TTL = true, seen.TTL
+	k.conditions = append(k.conditions, wire.Condition{Test: wire.HasDeadline, Key: u.key, Number: int64(seen.deadline)})
+	return nil
+}
+
+// Discard takes back the run's changes, and must end it. What it has read must still hold, unless that is too much to test.
+func (k *Keys) Discard() {
+	k.order = nil
+	if k.Check() != nil {
+		k.conditions = k.conditions[:k.given]
+	}
+}
+
+// Check reports whether the run has done more than one transaction can.
+func (k *Keys) Check() error { return new(k.transaction(longestEcho[:], longestEcho[:])).Check() }
+
+// transaction returns what is to be committed. Its first step carries the reply.
+func (k *Keys) transaction(firstKey, reply []byte) wire.Transaction {
+	return wire.Transaction{Conditions: k.conditions, Steps: append([]wire.Step{wire.Echo(firstKey, reply)}, k.effects()...), Tentative: true}
+}
+
+// effects returns a step for each key that the run has changed.
+func (k *Keys) effects() (steps []wire.Step) {
+	for _, u := range k.order {
+		switch step := (wire.Step{Op: wire.Put, Key: u.key, Value: u.Value, Options: wire.Options{TTL: u.TTL}}); {
+		case !u.newValue && !u.newTTL:
+		case !u.Found:
+			steps = append(steps, wire.Step{Op: wire.DeleteIfPresent, Key: u.key})
+		case !u.newValue:
+			steps = append(steps, wire.Step{Op: wire.Expire, Key: u.key, Options: step.Options})
+		case !u.newTTL:
+			step.Options = wire.Options{Flags: wire.KeepTTL}
+			fallthrough
+		default:
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+// publish lets the later programs of the batch see those changes.
+func (k *Keys) publish() {
+	for _, u := range k.order {
+		seen := k.view[string(u.key)]
+		seen.Value, seen.Found, seen.retimed = u.Value, u.Found, seen.retimed || u.newTTL
+		k.view[string(u.key)] = seen
+	}
+}
+
+// Reserve takes memory from what the node's programs share, until the run's batch has ended.
+func (k *Keys) Reserve(bytes int) error {
+	k.reserved += bytes
+	switch all := k.runner.bytes.Add(int64(bytes)); {
+	case int64(k.reserved) > k.runner.maxBytes:
+		return ErrTooLarge
+	case all > k.runner.maxBytes && k.reserved > freeBytes:
+		return errNoMemory
+	}
+	return nil
+}
+
+// TakeTurn waits for one of the few cores that long runs may use.
+func (k *Keys) TakeTurn() error {
+	if k.hasTurn {
+		return nil
+	}
+	began := clock.Now()
+	select {
+	case k.runner.turns <- struct{}{}:
+		k.hasTurn, k.waited = true, k.waited+clock.Now().Sub(began)
+		return nil
+	case <-time.After(k.until.Sub(began)):
+		return errNoTurn
+	}
+}
+
+// Ran returns for how long the run has been at work, without its waits for keys and for a turn.
+func (k *Keys) Ran() time.Duration { return clock.Now().Sub(k.began) - k.waited }

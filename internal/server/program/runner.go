@@ -1,0 +1,194 @@
+package program
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+const (
+	// maxLoggedReply is the longest reply that goes into the log, so that a retry can get it.
+	maxLoggedReply = 4 << 10
+
+	// A run may always take freeBytes. A batch ends once it holds maxBatchBytes, or has maxBatch programs.
+	freeBytes, maxBatchBytes, maxBatch = 16 << 10, 1 << 20, 256
+)
+
+// A Node is what a Runner needs of the one that it runs on. No method blocks.
+type Node interface {
+	// Start reads a key, wherever that is. See router.Router.
+	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
+	// Submit gives req to this node's store as it is, behind all that was submitted before, and calls done once.
+	Submit(req *wire.Request, done func(wire.Response))
+	// SpanOf guesses the span of key's range.
+	SpanOf(key []byte) ranges.Span
+}
+
+// A Runner runs the programs that come to one node. It is safe for concurrent use.
+type Runner struct {
+	node      Node
+	interpret Interpreter
+	turns     chan struct{}
+	maxBytes  int64
+	bytes     atomic.Int64
+
+	mu      sync.Mutex
+	waiting map[string][]*job // By first key. A goroutine serves each key that is here.
+}
+
+type job struct {
+	Program
+	req   *wire.Request
+	reply func(wire.Response)
+	until clock.Time // After which it does not run, so that its client hears of that in time.
+
+	barred bool // One of its own conditions has failed.
+
+	// Of its latest run.
+	result, logged []byte
+	resp           wire.Response
+}
+
+// NewRunner returns one whose programs together hold about maxBytes at most.
+func NewRunner(node Node, interpret Interpreter, maxBytes int64) *Runner {
+	return &Runner{node: node, interpret: interpret, maxBytes: maxBytes, turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), waiting: map[string][]*job{}}
+}
+
+// Run takes a valid wire.Evaluate, and calls reply once. It does not block.
+func (r *Runner) Run(req *wire.Request, reply func(wire.Response)) {
+	p, err := decode(req.Value)
+	if err != nil {
+		reply(wire.Response{Code: wire.Invalid, Detail: "the program: " + err.Error()})
+		return
+	}
+	now := clock.Now()
+	j := &job{Program: p, req: req, reply: reply, until: now.Add(min(req.Deadline.Sub(now), wire.RetryWindow) / 4 * 3)}
+	key := string(req.Key)
+	if len(p.Keys) == 0 {
+		key = rand.Text() // It has no reason to wait for any other.
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	others, served := r.waiting[key]
+	r.waiting[key] = append(others, j)
+	if !served {
+		go r.serve(key)
+	}
+}
+
+func (r *Runner) serve(key string) {
+	var jobs []*job
+	for known := (view{}); ; {
+		r.mu.Lock()
+		jobs, r.waiting[key] = append(jobs, r.waiting[key]...), nil
+		if len(jobs) == 0 {
+			delete(r.waiting, key)
+			r.mu.Unlock()
+			return
+		}
+		r.mu.Unlock()
+		var sound bool
+		jobs, sound = r.runBatch(jobs, known)
+		first, found := known[key]
+		clear(known)
+		if sound && found { // The next batch need not wait for a read. Its conditions show if that was wrong.
+			known[key] = state{Held: first.Held}
+		}
+	}
+}
+
+// runBatch runs and commits the first of some jobs. It returns those that are left, and whether all went as known says.
+func (r *Runner) runBatch(jobs []*job, known view) (left []*job, sound bool) {
+	var open sync.WaitGroup
+	var sent []*job
+	reserved, home := 0, r.node.SpanOf(jobs[0].req.Key)
+	for more := true; more && len(jobs) > 0 && len(sent) < maxBatch && reserved < maxBatchBytes; jobs = jobs[1:] {
+		j := jobs[0]
+		keys := &Keys{runner: r, view: known, began: clock.Now(), until: j.until, used: map[string]*use{}}
+		t, err := r.runOne(j, keys)
+		reserved += keys.reserved
+		if err == errBehind {
+			break
+		} else if err != nil {
+			j.reply(wire.Response{Code: wire.Locked, Detail: "the program could not run: " + router.Reason(err)})
+		} else if err := t.Check(); err != nil {
+			j.reply(wire.Response{Code: wire.Invalid, Detail: err.Error()})
+		} else {
+			keys.publish()
+			sent = append(sent, j)
+			r.submit(j, &t, &open)
+			// Only within one range do transactions apply in the order in which they are sent.
+			more = !slices.ContainsFunc(slices.Collect(t.Keys()), func(key []byte) bool { return !home.Contains(key) })
+		}
+	}
+	open.Wait()
+	r.bytes.Add(-int64(reserved))
+	sound = true
+	for _, j := range sent {
+		sound = sound && j.resp.Code == wire.OK
+		if j.resp.Code == wire.No {
+			j.barred, left = j.barred || j.resp.Number < int64(len(j.Conditions)), append(left, j)
+		} else {
+			j.answer()
+		}
+	}
+	return append(left, jobs...), sound
+}
+
+var errLate = errors.New("its keys kept changing, or other programs kept it waiting")
+
+// runOne runs a job, and returns what is to be committed.
+func (r *Runner) runOne(j *job, keys *Keys) (t wire.Transaction, err error) {
+	if keys.began >= j.until {
+		return t, errLate
+	}
+	j.result = j.Otherwise
+	if !j.barred {
+		keys.conditions, keys.given = slices.Clip(j.Conditions), len(j.Conditions)
+		if err = keys.fetch(j.Keys); err == nil || err == ErrTooLarge { // The interpreter meets that again, and words it.
+			j.result, err = r.interpret(j.Code, keys)
+		}
+	}
+	if keys.hasTurn {
+		<-r.turns
+	}
+	j.logged = j.result
+	if len(j.result) > maxLoggedReply {
+		j.logged = []byte("\x00" + rand.Text()) // It only shows which run has committed.
+	}
+	return keys.transaction(j.req.Key, j.logged), err
+}
+
+func (r *Runner) submit(j *job, t *wire.Transaction, open *sync.WaitGroup) {
+	req := *j.req
+	req.Op, req.Value = wire.Commit, t.Append(nil)
+	open.Add(1)
+	r.node.Submit(&req, func(resp wire.Response) {
+		j.resp = resp
+		open.Done()
+	})
+}
+
+// answer passes on the answer to the job's Commit, which may be that of an earlier attempt with other steps.
+func (j *job) answer() {
+	resp := j.resp
+	if resp.Code == wire.OK {
+		resp.Value = wire.FindOutcome(resp.Value, 0).Value
+		if bytes.Equal(resp.Value, j.logged) {
+			resp.Value = j.result
+		} else if len(resp.Value) == 0 || resp.Value[0] == 0 {
+			resp.Code, resp.Value = wire.ValueLost, nil
+		}
+	}
+	j.reply(resp)
+}

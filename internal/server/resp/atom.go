@@ -1,0 +1,248 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/routing/together"
+)
+
+// An atom is the state of a command that takes several keys at one instant: MSET, MGET and the like, EXEC, WATCH, or a program.
+//
+// No one key queue can order it. So the reader waits for the earlier commands on its keys before it starts one, and for an atom before
+// it starts a later command on them. One that may write still has a part, in the queue of its first key, which sees to it that an UNKNOWN gets decided.
+type atom struct {
+	keys    [][]byte
+	members []*command // The commands whose outcomes it brings, in order. Their parts are never sent.
+	isExec  bool       // Its reply is an array of theirs.
+	call    queued     // Of a program that has yet to be made into a request.
+	watches []*watch   // Those that a WATCH begins.
+
+	keyQueue *router.KeyQueue // Of its part.
+}
+
+// newAtom returns the command that takes the steps of all members together, if the conditions hold.
+func newAtom(conditions []wire.Condition, members ...*command) *command {
+	t := wire.Transaction{Conditions: conditions, Lenient: true}
+	for _, m := range members {
+		t.Steps = append(t.Steps, m.steps()...)
+	}
+	if err := t.Check(); err != nil {
+		return refusing("ERR " + err.Error())
+	}
+	c := &command{op: wire.Get, shape: ofMembers, atom: &atom{keys: slices.Collect(t.Keys()), members: members}}
+	if t.Changes() {
+		c.op = wire.Commit
+	}
+	if t.Changes() || len(conditions) > 0 || slices.ContainsFunc(t.Steps, func(s wire.Step) bool { return s.Options.Has(wire.ReturnTTL) }) {
+		c.sendAs(t.Request())
+	}
+	return c
+}
+
+// sendAs gives an atom its part.
+func (c *command) sendAs(req wire.Request) {
+	c.parts = c.only[:]
+	p := &c.parts[0]
+	p.of, p.To, p.Op, p.Key, p.Value, p.Options.Flags = c, p, req.Op, req.Key, req.Value, wire.PastGate
+}
+
+// steps returns what c's parts would do, for a transaction.
+func (c *command) steps() []wire.Step {
+	steps := make([]wire.Step, len(c.parts))
+	for i := range steps {
+		p := &c.parts[i]
+		steps[i] = wire.Step{Op: p.Op, Key: p.Key, Value: p.Value, Expected: p.Expected, Delta: p.Delta, Options: p.Options}
+		if p.Op == wire.Get && (c.shape == okCount || c.shape == typeName) {
+			steps[i].Options.Flags = wire.KeysOnly
+		}
+	}
+	return steps
+}
+
+// takeOutcomes is the inverse of steps, and returns the outcomes that are left. It keeps their values.
+func (c *command) takeOutcomes(outcomes []wire.Outcome) []wire.Outcome {
+	for i, o := range outcomes[:len(c.parts)] {
+		if r := (wire.Response{Code: o.Code, Number: o.Number, Value: o.Value}); c.take(&c.parts[i], &r, nil) {
+			c.parts[i].read = r.Value
+		}
+	}
+	return outcomes[len(c.parts):]
+}
+
+// deal gives the members of an atom that has succeeded their outcomes.
+func (c *command) deal(outcomes []wire.Outcome) {
+	for _, m := range c.atom.members {
+		outcomes = m.takeOutcomes(outcomes)
+	}
+}
+
+// receiveAtom takes the answer to an atom's part.
+func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
+	if tooMuch := wire.ReadsTooMuch(); err != nil && errors.Is(err, router.ErrNotApplied) && strings.Contains(err.Error(), tooMuch.Detail) {
+		r, err = &tooMuch, nil // A key queue takes that for a refusal like any other.
+	}
+	switch {
+	case !c.note(r, err) || !p.makeRoom(c, min(len(r.Value), maxReplyBytes)):
+	case c.shape == ofProgram:
+		c.text = bytes.Clone(r.Value)
+	default:
+		steps := 0
+		for _, m := range c.atom.members {
+			steps += len(m.parts)
+		}
+		if outcomes, err := wire.ReadOutcomes(bytes.Clone(r.Value), steps); err != nil {
+			c.fail("ERR", err.Error())
+		} else {
+			c.deal(outcomes)
+		}
+	}
+}
+
+// startReading starts an atom that has no part. It must be called without the lock.
+func (p *pipeline) startReading(c *command, valueBytes int) {
+	if c.atom.watches != nil {
+		go p.beginWatches(c)
+		return
+	}
+	read := &together.Read{ValueBytes: valueBytes}
+	for _, m := range c.atom.members {
+		read.Steps = append(read.Steps, m.steps()...)
+	}
+	read.Start = func(req wire.Request, done func(wire.Response, error)) {
+		req.Options.Flags |= wire.PastGate
+		p.server.Backend.StartFor(p.party(), req, c.timeLeft(), done)
+	}
+	read.MakeRoom = func(total, latest int) error {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.observe(latest)
+		if !p.makeRoom(c, max(total-c.replySize, 0)) {
+			return errUnwanted
+		}
+		return nil
+	}
+	read.Done = func(outcomes []wire.Outcome, r wire.Response, err error) {
+		p.mu.Lock()
+		if c.note(&r, err) {
+			c.deal(outcomes)
+		}
+		p.requestEnded(c)
+	}
+	read.Begin()
+}
+
+func (p *pipeline) beginWatches(c *command) {
+	const atOnce = 64
+	for some := range slices.Chunk(c.atom.watches, atOnce) {
+		var open sync.WaitGroup
+		for _, w := range some {
+			open.Add(1)
+			req := wire.Request{Op: wire.Get, Key: w.key, Options: wire.Options{Flags: wire.Watch | wire.KeysOnly | wire.PastGate}}
+			p.server.Backend.StartFor(p.party(), req, c.timeLeft(), func(r wire.Response, err error) {
+				defer open.Done()
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				w.number, w.present = r.Number, c.note(&r, err)
+			})
+		}
+		open.Wait()
+	}
+	p.mu.Lock()
+	p.requestEnded(c)
+}
+
+// atoms are a connection's atoms that are unfinished or undecided. The pipeline's lock guards them.
+type atoms struct {
+	list  []*command
+	byKey map[string]*command
+}
+
+func (as *atoms) add(c *command) {
+	if as.byKey == nil {
+		as.byKey = map[string]*command{}
+	}
+	as.list = append(as.list, c)
+	for _, key := range c.atom.keys {
+		as.byKey[string(key)] = c
+	}
+}
+
+// sweep forgets those that are over.
+func (as *atoms) sweep() {
+	as.list = slices.DeleteFunc(as.list, func(c *command) bool {
+		if !c.finished || c.undecided() && c.atom.keyQueue != nil && c.atom.keyQueue.Undecided() {
+			return false
+		}
+		for _, key := range c.atom.keys {
+			delete(as.byKey, string(key))
+		}
+		return true
+	})
+	if len(as.list) == 0 && len(as.byKey) == 0 {
+		as.byKey = nil // A map keeps its room.
+	}
+}
+
+// touching returns one that shares a key with c, or nil.
+func (as *atoms) touching(c *command) (found *command) {
+	if len(as.list) == 0 {
+		return nil
+	} else if c.scan == nil {
+		c.hasKey(func(key []byte) bool { found = as.byKey[string(key)]; return found != nil })
+	} else if i := slices.IndexFunc(as.list, func(a *command) bool { return a.touches(c.scan) }); i >= 0 {
+		found = as.list[i]
+	}
+	return found
+}
+
+// awaitTurn waits until c is not in the way of an atom, nor one in c's. It is for the reader, which must not hold the lock.
+func (p *pipeline) awaitTurn(c *command) {
+	p.await(func() bool {
+		earlier := p.atoms.touching(c)
+		if earlier != nil && earlier.finished {
+			p.atoms.sweep()
+			earlier = p.atoms.touching(c)
+		}
+		switch {
+		case earlier != nil && earlier.finished:
+			c.fail(tryAgain, behindFailedWrite) // It could still overtake c.
+			return true
+		case earlier != nil:
+			earlier.awaited = true
+			return false
+		}
+		return c.atom == nil && c.shape != deletion || !p.inUse(c)
+	})
+}
+
+// inUse reports whether an unfinished command that is no atom shares a key with c.
+func (p *pipeline) inUse(c *command) bool {
+	if c.scan != nil {
+		return p.first != nil
+	}
+	return p.keys.count > 0 && c.hasKey(func(key []byte) bool { k, _ := p.keys.find(key); return k != nil && k.unfinished > 0 }) ||
+		slices.ContainsFunc(p.scans, func(earlier *command) bool { return c.touches(earlier.scan) })
+}
+
+// await has the reader wait until ready holds, which it calls under the lock.
+func (p *pipeline) await(ready func() bool) {
+	p.mu.Lock()
+	atOnce := ready()
+	p.mu.Unlock()
+	if atOnce {
+		return
+	}
+	p.pause()
+	defer p.resume()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for !ready() {
+		p.room.Wait()
+	}
+}

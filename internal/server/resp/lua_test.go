@@ -1,0 +1,64 @@
+package resp
+
+import (
+	"strings"
+	"testing"
+)
+
+// luaSamples has a script on each line.
+const luaSamples = `return {1, 2.9, -2.9, 'x', true, false, {1, {2}}, nil, 5}
+return {tostring(0.1 + 0.2), 1/3 .. '', 1e15 .. '', 2^53 .. '', 1e100 .. '', -0.00001 .. '', tostring(1/0), 100 .. 1}
+return {tonumber('1e3'), tonumber(' 0x10 '), tonumber('010'), tonumber('z', 36), tonumber('') == nil, tonumber('1_0') == nil, tonumber(false) == nil}
+return {'010' + 1, 010, 0x1F, -'2', '1e2' * 2, -7 % 3, 7 % -3, math.floor('3.7'), math.max('2', 10), tostring(math.huge)}
+return 'x' + 1
+return {} .. 'x'
+return string.format('%d %5.2f %s %q %x %-5s| %05d %g %e %c %% %.2s %i', 3.9, 1/3, 1.5, 'a"\n', 255, 'é', 42, 1234567.5, 1.5, 65, 'abc', '7')
+return {string.find('hello world', 'o w'), string.find('a.b', '.', 1, true), string.find('abc', 'b', -1) == nil, string.find('abc', '()(b)')}
+return {string.match('key:12:x', '^(%a+):(%d+)'), string.match('  x ', '^%s*(.-)%s*$'), string.match('f(a(b))c', '%b()'), string.match('a-]', '[]-]+')}
+return {string.match('THE (quick) fox', '%f[%a]%l+'), string.match('abab', '(ab)%1'), string.match('ab', 'a?c?b$'), string.match('a1', '[^%d]%W?%w'), string.match('', '.*')}
+return {string.gsub('hello', 'l', '%0%%'), string.gsub('abc', '', '-'), string.gsub('a b', '%a', {a = 1}), string.gsub('aaa', '^a', 'b'), string.gsub('abc', '%w', string.upper, 2)}
+local t = {} for k, v in string.gmatch('a=1, b=2', '(%w+)=(%w+)') do t[#t + 1] = k .. v end return t
+return {('x'):rep(3), ('abc'):sub(-2), ('abc'):sub(2, 1), ('aBé'):upper(), ('abc'):reverse(), string.len(123.5), string.char(97, 98), ('abc'):byte(1, -1)}
+return string.match('a', '[a')
+local t = {3, 1, 2} table.sort(t) table.insert(t, 4) table.insert(t, 1, 0) return {table.remove(t), table.remove(t, 1), table.concat(t, ','), #t, table.concat({0.1 + 0.2})}
+local t = {'b', 'c', 'a'} table.sort(t, function(a, b) return a > b end) return t
+local t, i = {1, 2}, 1 t[1], t[2] = t[2], t[1] local a, b = 1, 2 a, b = b, a t[i], i = 9, 2 return {t[1], t[2], a, b, i}
+local t = {} t[20000000] = 1 return t[20000000]
+local function fib(n) return n < 2 and n or fib(n - 1) + fib(n - 2) end return fib(15)
+local o = {n = 1} function o:add(k) self.n = self.n + k return self end function o.get() return o.n end return o:add(2):add(3).get()
+local function f(...) return select('#', ...), ... end return {f(1, 2), (f(3)), f(f())}
+local log = {} local t = setmetatable({}, {__newindex = log, __index = function(_, k) return k .. '!' end, __concat = function() return 'joined' end}) t.a = 1 return {log.a, t.b, t .. 'x'}
+return {cjson.encode({1, 0.1, 'a/"\n\255', true, cjson.null, {}, {k = {1}}}), cjson.encode(1e15)}
+local t = cjson.decode(' {"a": [1, 2.5e1, null, "\\u00e9\\ud83d\\ude00\\n\255"], "b": {"c": false}} ') return {t.a[2], t.a[3] == cjson.null, t.a[4], t.b.c == false}
+return cjson.decode('{')
+return {bit.band(0xff, 15, 7), bit.bor(1, 2), bit.bxor(3, 1), bit.bnot(0), bit.lshift(1, 31), bit.rshift(-1, 28), bit.arshift(-16, 2), bit.tohex(255, 4), bit.tobit(2^32 + 1), bit.rol(1, 33)}
+return {redis.sha1hex(''), redis.status_reply('FINE'), redis.error_reply('MINE bad'), redis.error_reply('word')}
+return {pcall(error, 'x') == false, select(2, xpcall(function() error({}) end, type)), select(2, pcall(function() return 7 end))}
+redis.call('SET', KEYS[1], 0.1) local a = redis.call('GET', KEYS[1]) redis.call('SET', KEYS[1], 1700000000123) return {a, redis.call('GETDEL', KEYS[1]), ARGV[1]}
+return {type(redis.call('GET', 'none')), redis.call('PING').ok, type(redis.pcall('NOSUCH').err), #redis.call('TIME')}
+return redis.call('MULTI')
+return redis.call('EVAL', 'return 1', 0)
+return redis.call('GET', {})
+error('mine')
+error({err = 'MINE too'})
+x = 1
+return nosuch
+string.rep = nil
+rawset(_G, 'x', 1)
+setmetatable(_G, {})
+return io.open('nosuch')
+return dofile('nosuch')
+return require('os')
+return (`
+
+func wantTheLuaOfRedis(t *testing.T, c *client) {
+	theirs := startRedis(t)
+	for source := range strings.Lines(luaSamples) {
+		for _, server := range []*client{c, theirs} {
+			server.sendRaw(encode("eval", source, "1", "lua", "arg"))
+		}
+		if got, want := c.reply(), theirs.reply(); got != want {
+			t.Errorf("%s => %q, but Redis says %q", strings.TrimSpace(source), got, want)
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/program"
+	"github.com/drover-kv/drover/internal/server/script"
+)
+
+// This file has the commands whose writes depend on what they read. The node that gets one sends it, or the whole
+// transaction that has it, to the leader of its first key. There package program has Interpret carry it out.
+
+// A routine carries out such a command, which its verb has checked.
+type routine func(in *interpreter, args [][]byte) (reply []byte, _ error)
+
+func routineOf(name string) routine {
+	switch name {
+	case "eval":
+		return evalWith(ReadWrite)
+	case "eval_ro":
+		return evalWith(ReadOnly)
+	case "msetnx":
+		return msetnx
+	case "rename", "renamenx":
+		return renaming(name == "renamenx")
+	case "incrbyfloat":
+		return incrByFloat
+	}
+	return nil
+}
+
+// programOn builds such a command, whose keys are every step-th of its arguments.
+func programOn(step int) func(*conn, [][]byte) *command {
+	return func(_ *conn, args [][]byte) *command {
+		c := &command{op: wire.Evaluate, shape: ofProgram, atom: new(atom)}
+		for i := 0; i < len(args); i += step {
+			c.atom.keys = append(c.atom.keys, args[i])
+		}
+		return c
+	}
+}
+
+// newProgram returns the command that sends some calls to be carried out together, if the conditions hold. members are what the calls have been built into.
+func (c *conn) newProgram(conditions []wire.Condition, calls []queued, members []*command, isExec bool) *command {
+	p := program.Program{Conditions: conditions, Otherwise: appendNilArray(nil, c.resp3)}
+	p.Code = codec.AppendBool(codec.AppendBool(codec.AppendUint(nil, c.access), c.resp3), isExec)
+	cmd := &command{op: wire.Get, shape: ofProgram}
+	for i, m := range members {
+		p.Keys = slices.AppendSeq(p.Keys, m.keys)
+		if m.shape == literal { // The leader only puts its reply in place.
+			p.Code = codec.AppendBytes(codec.AppendCount(p.Code, 0), replyOf(m))
+			continue
+		} else if calls[i].verb.access == ReadWrite {
+			cmd.op = wire.Evaluate
+		}
+		p.Code = codec.AppendBytes(codec.AppendCount(p.Code, 1+len(calls[i].args)), calls[i].verb.name)
+		for _, arg := range calls[i].args {
+			p.Code = codec.AppendBytes(p.Code, arg)
+		}
+	}
+	req := p.Request()
+	if len(req.Value) > wire.MaxTransactionBytes || len(p.Keys) > maxArgs {
+		return refusing("ERR the transaction is too long")
+	}
+	cmd.atom = &atom{keys: append(p.Keys, slices.Collect((&wire.Transaction{Conditions: conditions}).Keys())...)}
+	if len(p.Keys) == 0 {
+		cmd.atom.keys = append(cmd.atom.keys, req.Key) // Nothing may follow it in that key's queue.
+	}
+	cmd.sendAs(req)
+	return cmd
+}
+
+// An interpreter is one run of a program.
+type interpreter struct {
+	keys   *program.Keys
+	access Access
+	resp3  bool
+}
+
+// Interpret is the program.Interpreter of what the Redis port sends.
+func Interpret(code []byte, keys *program.Keys) ([]byte, error) {
+	r := codec.NewReader(code)
+	in, isExec := &interpreter{keys: keys, access: codec.Uint[Access](r), resp3: r.Bool()}, r.Bool()
+	var replies [][]byte
+	for size := 0; r.More(); size += len(replies[len(replies)-1]) {
+		reply, err := in.next(r)
+		if size+len(reply) > maxReplyBytes {
+			err = fmt.Errorf("%w: its reply would be longer than 32 MiB", script.ErrLimit)
+		}
+		if errors.Is(err, script.ErrLimit) || errors.Is(err, program.ErrTooLarge) {
+			keys.Discard()
+			return appendError(nil, "ERR "+err.Error()), nil
+		} else if err != nil {
+			return nil, err
+		}
+		replies = append(replies, reply)
+	}
+	if err := keys.Check(); err != nil {
+		keys.Discard()
+		return appendError(nil, "ERR "+err.Error()), nil
+	} else if !isExec && len(replies) == 1 {
+		return replies[0], r.Err()
+	}
+	return append(appendArray(nil, len(replies)), slices.Concat(replies...)...), r.Err()
+}
+
+func (in *interpreter) next(r *codec.Reader) ([]byte, error) {
+	var args [][]byte
+	for range min(r.Count(), maxArgs) {
+		args = append(args, r.Bytes())
+	}
+	if args == nil {
+		return r.Bytes(), nil
+	}
+	return in.do(args)
+}
+
+// ofConnection has the commands that make no sense without one.
+var ofConnection = strings.Fields("auth hello quit select client cluster command config info multi exec discard watch unwatch script evalsha evalsha_ro")
+
+// do carries out one command.
+func (in *interpreter) do(args [][]byte) ([]byte, error) {
+	name := string(lower(args[0]))
+	v, args := verbs[name], args[1:]
+	switch {
+	case v == nil:
+		return appendError(nil, unknownCommand(name)), nil
+	case slices.Contains(ofConnection, name) || slices.Contains(spansKeys, name):
+		return appendError(nil, errNotFromScript), nil
+	case v.access > in.access:
+		return appendError(nil, "ERR Write commands are not allowed from read-only scripts."), nil
+	case !v.takes(args):
+		return appendError(nil, v.wrongCount()), nil
+	}
+	c := v.buildChecked(nil, args)
+	if c.shape == ofProgram {
+		return routineOf(name)(in, args)
+	}
+	outcomes, err := in.take(c.steps()...)
+	if err != nil {
+		return nil, err
+	}
+	c.resp3 = in.resp3
+	c.takeOutcomes(outcomes)
+	return replyOf(c), nil
+}
+
+func (in *interpreter) take(steps ...wire.Step) (outcomes []wire.Outcome, err error) {
+	outcomes = make([]wire.Outcome, len(steps))
+	for i := 0; i < len(steps) && err == nil; i++ {
+		outcomes[i], err = in.keys.Take(steps[i])
+	}
+	return outcomes, err
+}
+
+func msetnx(in *interpreter, args [][]byte) ([]byte, error) {
+	var gets, puts []wire.Step
+	for pair := range slices.Chunk(args, 2) {
+		gets, puts = append(gets, wire.Step{Op: wire.Get, Key: pair[0]}), append(puts, wire.Step{Op: wire.Put, Key: pair[0], Value: pair[1]})
+	}
+	found, err := in.take(gets...)
+	if err != nil || slices.ContainsFunc(found, func(o wire.Outcome) bool { return o.Code == wire.OK }) {
+		return appendInt(nil, 0), err
+	}
+	_, err = in.take(puts...)
+	return appendInt(nil, 1), err
+}
+
+func renaming(onlyIfFree bool) routine {
+	return func(in *interpreter, args [][]byte) ([]byte, error) {
+		from, to, done := args[0], args[1], []byte(okReply)
+		looks := []wire.Step{{Op: wire.Get, Key: from}, {Op: wire.Get, Key: from, Options: wire.Options{Flags: wire.ReturnTTL}}}
+		if onlyIfFree {
+			looks, done = append(looks, wire.Step{Op: wire.Get, Key: to}), appendInt(nil, 1)
+		}
+		switch seen, err := in.take(looks...); {
+		case err != nil || seen[0].Code != wire.OK:
+			return appendError(nil, "ERR no such key"), err
+		case onlyIfFree && seen[2].Code == wire.OK:
+			return appendInt(nil, 0), nil
+		case bytes.Equal(from, to):
+			return done, nil
+		default:
+			put := wire.Step{Op: wire.Put, Key: to, Value: seen[0].Value, Options: wire.Options{TTL: time.Duration(seen[1].Number) * time.Millisecond}}
+			_, err = in.take(wire.Step{Op: wire.DeleteIfPresent, Key: from}, put)
+			return done, err
+		}
+	}
+}
+
+// parseLongDouble reads a number into the 64 bits of precision that Redis computes with.
+func parseLongDouble(text []byte) (*big.Float, bool) {
+	const longest = 5 << 10
+	if len(text) > longest {
+		return nil, false
+	} else if n, err := strconv.ParseFloat(string(text), 64); err != nil || n == 0 { // Package big would labour over a huge exponent.
+		return new(big.Float).SetPrec(64), err == nil
+	}
+	n, _, err := big.ParseFloat(string(text), 10, 64, big.ToNearestEven)
+	return n, err == nil
+}
+
+func incrByFloat(in *interpreter, args [][]byte) ([]byte, error) {
+	seen, err := in.take(wire.Step{Op: wire.Get, Key: args[0]})
+	if seen[0].Code == wire.No {
+		seen[0].Value = []byte("0")
+	}
+	sum, hasNumber := parseLongDouble(seen[0].Value)
+	more, isNumber := parseLongDouble(args[1])
+	switch {
+	case err != nil || !hasNumber || !isNumber:
+		return appendError(nil, "ERR value is not a valid float"), err
+	case sum.IsInf() || more.IsInf():
+		return appendError(nil, "ERR increment would produce NaN or Infinity"), nil
+	}
+	text := strings.TrimSuffix(strings.TrimRight(sum.Add(sum, more).Text('f', 17), "0"), ".")
+	if text == "-0" {
+		text = "0"
+	}
+	_, err = in.take(wire.Step{Op: wire.Put, Key: args[0], Value: []byte(text), Options: wire.Options{Flags: wire.KeepTTL}})
+	return appendBulk(nil, text), err
+}

@@ -1,0 +1,171 @@
+package script
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// This is cjson's encode and decode. Package json cannot do all of it, since it replaces bytes that are not UTF-8.
+
+var escaper = func() *strings.Replacer {
+	pairs := []string{`"`, `\"`, `\`, `\\`, "/", `\/`, "\b", `\b`, "\f", `\f`, "\n", `\n`, "\r", `\r`, "\t", `\t`, "\x7f", `\u007f`}
+	for c := range rune(' ') { // Earlier pairs come first.
+		pairs = append(pairs, string(c), fmt.Sprintf(`\u%04x`, c))
+	}
+	return strings.NewReplacer(pairs...)
+}()
+
+func (t *text) Write(b []byte) (int, error) { return t.WriteString(string(b)) }
+
+func (t *text) WriteString(s string) (int, error) {
+	t.add(s)
+	return len(s), nil
+}
+
+func (m *machine) encodeJSON(l *lua.LState) int {
+	out := &text{m: m}
+	m.encode(out, l.CheckAny(1), 0)
+	return push(l, out.value())
+}
+
+func (m *machine) encode(out *text, value lua.LValue, depth int) {
+	switch v := value.(type) {
+	case lua.LString:
+		out.add(`"`)
+		_, _ = escaper.WriteString(out, string(v)) // A text returns no errors.
+		out.add(`"`)
+	case lua.LNumber:
+		if math.IsInf(float64(v), 0) || math.IsNaN(float64(v)) {
+			m.l.RaiseError("Cannot serialise number: must not be NaN or Inf")
+		}
+		out.add(formatNumber(float64(v), 14))
+	case lua.LBool:
+		out.add(v.String())
+	case *lua.LTable:
+		m.encodeTable(out, v, depth+1)
+	default:
+		if value != lua.LNil && value != m.null {
+			m.l.RaiseError("Cannot serialise %v: type not supported", value.Type())
+		}
+		out.add("null")
+	}
+}
+
+func (m *machine) encodeTable(out *text, t *lua.LTable, depth int) {
+	keys, indexes, last := 0, 0, 0
+	m.work(stepsPerLook / 16) // It may have a long array with nothing in it.
+	t.ForEach(func(key, _ lua.LValue) {
+		keys, indexes, last = keys+1, indexes+min(indexOf(key), 1), max(last, indexOf(key))
+	})
+	switch isArray := keys > 0 && indexes == keys; {
+	case depth > maxDepth:
+		m.l.RaiseError("Cannot serialise, excessive nesting")
+	case isArray && last > max(2*keys, 10):
+		m.l.RaiseError("Cannot serialise table: excessively sparse array")
+	case isArray:
+		for i := range last {
+			out.add("[,"[min(i, 1):][:1])
+			m.encode(out, t.RawGetInt(i+1), depth)
+		}
+		out.add("]")
+	default:
+		out.add("{")
+		for key, value := t.Next(lua.LNil); key != lua.LNil; key, value = t.Next(key) {
+			name, ok := textOf(key)
+			if !ok {
+				m.l.RaiseError("Cannot serialise table: a key must be a number or string")
+			}
+			m.encode(out, lua.LString(name), depth)
+			out.add(":")
+			m.encode(out, value, depth)
+			keys--
+			out.add(","[:min(keys, 1)])
+		}
+		out.add("}")
+	}
+}
+
+func (m *machine) decodeJSON(l *lua.LState) int {
+	d := decoder{m, textAt(l, 1)}
+	m.spend(2 * len(d.rest))
+	if !json.Valid([]byte(d.rest)) {
+		l.RaiseError("Expected valid JSON")
+	}
+	return push(l, d.value(0))
+}
+
+// A decoder reads JSON that is known to be valid.
+type decoder struct {
+	m    *machine
+	rest string
+}
+
+// peek returns the first byte of the next value, or of the end of an object or array.
+func (d *decoder) peek() byte {
+	d.rest = strings.TrimLeft(d.rest, " \t\r\n,:")
+	return d.rest[0]
+}
+
+func (d *decoder) take(n int) (taken string) {
+	taken, d.rest = d.rest[:n], d.rest[n:]
+	return taken
+}
+
+func (d *decoder) value(depth int) lua.LValue {
+	d.m.work(1)
+	switch first := d.peek(); {
+	case depth > maxDepth:
+		d.m.l.RaiseError("Found too many nested data structures")
+	case first == '{' || first == '[':
+		d.take(1)
+		d.m.spend(fieldBytes)
+		t := d.m.l.CreateTable(0, 0)
+		for i := 1; d.peek() != '}' && d.peek() != ']'; i++ {
+			var key lua.LValue = lua.LNumber(i)
+			if first == '{' {
+				key = d.value(depth)
+			}
+			d.m.rawSet(t, key, d.value(depth+1))
+		}
+		d.take(1)
+		return t
+	case first == '"':
+		return d.text()
+	}
+	switch word := d.take(len(d.rest) - len(strings.TrimLeft(d.rest, "+-.0123456789Eaeflnrstu"))); word {
+	case "null":
+		return d.m.null
+	case "true", "false":
+		return lua.LBool(word == "true")
+	default:
+		n, _ := parseNumber(word)
+		return lua.LNumber(n)
+	}
+}
+
+func (d *decoder) text() lua.LValue {
+	d.take(1)
+	var out strings.Builder
+	for {
+		out.WriteString(d.take(strings.IndexAny(d.rest, `"\`)))
+		end := 0
+		for d.rest[end] == '\\' {
+			if d.rest[end+1] == 'u' {
+				end += len("0000")
+			}
+			end += len(`\n`)
+		}
+		if end == 0 {
+			d.take(1)
+			return lua.LString(out.String())
+		}
+		var unescaped string
+		d.m.work(8)
+		_ = json.Unmarshal([]byte(`"`+d.take(end)+`"`), &unescaped) // It is valid.
+		out.WriteString(unescaped)
+	}
+}

@@ -1,0 +1,231 @@
+package script
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sort"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// maxStack bounds the values on a script's stack, and so those of unpack and of any call.
+const maxStack = 1 << 15
+
+func newMachine() *machine {
+	l := lua.NewState(lua.Options{SkipOpenLibs: true, CallStackSize: 200, RegistrySize: 256, RegistryGrowStep: 1024, RegistryMaxSize: maxStack})
+	m := &machine{Context: context.Background(), l: l, globals: l.NewTable(), frozen: map[*lua.LTable]bool{}, null: l.NewUserData()}
+	for _, open := range []lua.LGFunction{lua.OpenBase, lua.OpenTable, lua.OpenString, lua.OpenMath} {
+		l.Push(l.NewFunction(open))
+		l.Call(0, 0)
+	}
+	m.ops = m.newOps()
+	m.openBase(l.G.Global)
+	m.openTables(l.GetGlobal("table").(*lua.LTable))
+	m.openStrings(l.GetGlobal("string").(*lua.LTable))
+	m.openMath(l.GetGlobal("math").(*lua.LTable))
+	m.openRedis()
+	m.module("bit", bitFunctions())
+	m.module("cjson", map[string]lua.LGFunction{"encode": m.encodeJSON, "decode": m.decodeJSON}).RawSetString("null", m.null)
+
+	// A script's own environment stays empty, so that every assignment to a global variable meets __newindex.
+	l.Env = m.freeze(l.NewTable())
+	m.freeze(m.globals).RawSetString("_G", l.Env)
+	m.globals.Metatable = l.SetFuncs(l.NewTable(), map[string]lua.LGFunction{"__index": func(l *lua.LState) int {
+		l.RaiseError("Script attempted to access nonexistent global variable '%.100s'", l.ToString(2))
+		return 0
+	}})
+	guard := l.SetFuncs(m.freeze(l.NewTable()), map[string]lua.LGFunction{"__newindex": m.owning(nil)})
+	guard.RawSetString("__index", m.globals)
+	guard.RawSetString("__metatable", lua.LTrue)
+	l.Env.Metatable = guard
+	l.SetContext(m)
+	return m
+}
+
+func (m *machine) freeze(t *lua.LTable) *lua.LTable {
+	m.frozen[t] = true
+	return t
+}
+
+func (m *machine) module(name string, functions map[string]lua.LGFunction) *lua.LTable {
+	t := m.l.SetFuncs(m.freeze(m.l.NewTable()), functions)
+	m.globals.RawSetString(name, t)
+	return t
+}
+
+func original(module *lua.LTable, name string) lua.LGFunction {
+	return module.RawGetString(name).(*lua.LFunction).GFunction
+}
+
+// owning guards a function that changes the table in its first argument.
+func (m *machine) owning(f lua.LGFunction) lua.LGFunction {
+	return func(l *lua.LState) int {
+		m.mustBeOwn(l.CheckTable(1))
+		return f(l)
+	}
+}
+
+// openBase leaves out all that loads code, which would not be rewritten, and all that prints or reaches an environment.
+func (m *machine) openBase(base *lua.LTable) {
+	for name := range strings.FieldsSeq("error getmetatable ipairs next pairs rawequal rawget select type _VERSION") {
+		m.globals.RawSetString(name, base.RawGetString(name))
+	}
+	m.l.SetFuncs(m.globals, map[string]lua.LGFunction{
+		"setmetatable": m.owning(original(base, "setmetatable")),
+		"tonumber":     toNumber,
+		"pcall":        m.protectedCall,
+		"unpack":       m.unpack,
+		"assert": func(l *lua.LState) int {
+			if !lua.LVAsBool(l.CheckAny(1)) {
+				l.RaiseError("%s", l.OptString(2, "assertion failed!"))
+			}
+			return l.GetTop()
+		},
+		"xpcall": func(l *lua.LState) int {
+			handler := l.CheckAny(2)
+			l.SetTop(1)
+			if results := m.protectedCall(l); l.Get(1) == lua.LTrue {
+				return results
+			}
+			l.Insert(handler, 2)
+			l.Call(1, 1)
+			return 2
+		},
+		"rawset": func(l *lua.LState) int {
+			m.rawSet(l.CheckTable(1), l.CheckAny(2), l.CheckAny(3))
+			return push(l, l.Get(1))
+		},
+		"tostring": func(l *lua.LState) int {
+			if text, ok := textOf(l.CheckAny(1)); ok {
+				return push(l, lua.LString(text))
+			}
+			return push(l, l.ToStringMeta(l.Get(1)))
+		},
+	})
+}
+
+func (m *machine) protectedCall(l *lua.LState) int {
+	l.CheckAny(1)
+	err := l.PCall(l.GetTop()-1, lua.MultRet, nil)
+	if err == nil {
+		l.Insert(lua.LTrue, 1)
+		return l.GetTop()
+	}
+	raised := raisedBy(err)
+	if text, isError := fieldOf(raised, "err"); isError {
+		raised = lua.LString(text) // As in Redis.
+	}
+	m.work(stepsPerLook / 8)
+	m.spend(len(lua.LVAsString(raised)))
+	return push(l, lua.LFalse, raised)
+}
+
+func raisedBy(err error) lua.LValue {
+	if e, ok := errors.AsType[*lua.ApiError](err); ok {
+		return e.Object
+	}
+	return lua.LString(err.Error())
+}
+
+func (m *machine) unpack(l *lua.LState) int {
+	t := l.CheckTable(1)
+	first, last := intAt(l, 2, 1), intAt(l, 3, t.Len())
+	if last-first >= maxStack/2 {
+		l.RaiseError("too many results to unpack")
+	}
+	for i := first; i <= last; i++ {
+		l.Push(t.RawGet(lua.LNumber(i)))
+	}
+	m.work(max(last-first, 0))
+	return max(last-first+1, 0)
+}
+
+func (m *machine) openTables(module *lua.LTable) {
+	m.module("table", map[string]lua.LGFunction{
+		"getn": original(module, "getn"),
+		"maxn": original(module, "maxn"),
+		"sort": m.owning(m.sort),
+		"insert": m.owning(func(l *lua.LState) int {
+			t, value := l.CheckTable(1), l.CheckAny(max(l.GetTop(), 2))
+			end := t.Len() + 1
+			at := end
+			if l.GetTop() > 2 {
+				at = intAt(l, 2, end)
+			}
+			for i := end; i > max(at, 0); i-- {
+				m.work(1)
+				m.rawSet(t, lua.LNumber(i), t.RawGetInt(i-1))
+			}
+			m.rawSet(t, lua.LNumber(at), value)
+			return 0
+		}),
+		"remove": m.owning(func(l *lua.LState) int {
+			t := l.CheckTable(1)
+			length := t.Len()
+			at := intAt(l, 2, length)
+			if at < 1 || at > length {
+				return 0
+			}
+			m.work((length - at) / 64)
+			return push(l, t.Remove(at))
+		}),
+		"concat": func(l *lua.LState) int {
+			t, out := l.CheckTable(1), text{m: m}
+			separator, _ := textOf(l.Get(2))
+			for i, last := intAt(l, 3, 1), intAt(l, 4, t.Len()); i <= last; i++ {
+				item, ok := textOf(t.RawGet(lua.LNumber(i)))
+				if !ok {
+					l.RaiseError("invalid value (at index %d) in table for 'concat'", i)
+				}
+				out.add(item)
+				if i < last {
+					out.add(separator)
+				}
+			}
+			return push(l, out.value())
+		},
+	})
+}
+
+func (m *machine) sort(l *lua.LState) int {
+	t, before := l.CheckTable(1), l.OptFunction(2, nil)
+	m.spend(t.Len() * valueBytes / 2)
+	items := make([]lua.LValue, t.Len())
+	for i := range items {
+		items[i] = t.RawGetInt(i + 1)
+	}
+	sort.Slice(items, func(i, j int) bool {
+		m.work(1)
+		if before == nil {
+			return l.LessThan(items[i], items[j])
+		}
+		push(l, before, items[i], items[j])
+		l.Call(2, 1)
+		defer l.Pop(1)
+		return l.ToBool(-1)
+	})
+	for i, item := range items {
+		t.RawSetInt(i+1, item)
+	}
+	return 0
+}
+
+func (m *machine) openMath(module *lua.LTable) {
+	functions := map[string]lua.LGFunction{}
+	module.ForEach(func(name, value lua.LValue) {
+		if f, isFunction := value.(*lua.LFunction); isFunction {
+			functions[name.String()] = func(l *lua.LState) int {
+				for i := 1; i <= l.GetTop(); i++ {
+					l.Replace(i, lua.LNumber(numberAt(l, i)))
+				}
+				return f.GFunction(l)
+			}
+		}
+	})
+	functions["randomseed"] = func(*lua.LState) int { return 0 } // The library's would seed the whole process's generator.
+	t := m.module("math", functions)
+	t.RawSetString("pi", lua.LNumber(math.Pi))
+	t.RawSetString("huge", lua.LNumber(math.Inf(1)))
+}

@@ -1,0 +1,122 @@
+package script
+
+import (
+	"errors"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A host's clock advances by step at each reading. It also finds the most that the heap has held.
+type host struct {
+	step, ran      time.Duration
+	reserved, peak uint64
+}
+
+func (h *host) TakeTurn() error { return nil }
+
+func (h *host) Ran() time.Duration {
+	h.ran += h.step
+	return h.ran
+}
+
+func (h *host) Reserve(bytes int) error {
+	const every = 16 << 20
+	if (h.reserved+uint64(bytes))/every > h.reserved/every {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		h.peak = max(h.peak, stats.HeapAlloc)
+	}
+	h.reserved += uint64(bytes)
+	return nil
+}
+
+func runWith(t *testing.T, h *host, source string) (string, error) {
+	t.Helper()
+	s, err := Compile(source)
+	if err != nil {
+		t.Fatalf("%s: %v", source, err)
+	}
+	reply, err := s.Run(Env{Host: h, Call: func([][]byte) ([]byte, error) { return []byte("+OK\r\n"), nil }})
+	return string(reply), err
+}
+
+func TestAScriptThatTakesTooLongIsStopped(t *testing.T) {
+	for _, source := range []string{
+		"while true do end",
+		"while true do pcall(function() while true do end end) end",
+		"local function f() return f() end return f()",
+		"return string.find(('a'):rep(40), ('a*'):rep(20) .. 'b')",
+		"return string.find(('('):rep(1e6), '%b()')",
+	} {
+		if reply, err := runWith(t, &host{step: time.Millisecond}, source); !errors.Is(err, ErrLimit) || !strings.Contains(err.Error(), "ran for") {
+			t.Errorf("%s => %.80q, %v", source, reply, err)
+		}
+	}
+}
+
+func TestAScriptThatTakesTooMuchMemoryIsStopped(t *testing.T) {
+	const loop = "local t, big = {}, ('x'):rep(1e5) for i = 1, 1e9 do "
+	for _, source := range []string{
+		"return ('x'):rep(1e10)",
+		"local s = 'x' while true do s = s .. s end",
+		"local s = ('x'):rep(1e5) return (s:gsub('.', s))",
+		"local t = {('x'):rep(1e3)} for i = 1, 40 do t = {t, t} end return t",
+		"local t = {('x'):rep(1e3)} for i = 1, 40 do t = {t, t} end return cjson.encode(t)",
+		"local t = {} for i = 1, 1e4 do t[i] = '' end return table.concat(t, ('x'):rep(1e6))",
+		"return cjson.decode('[' .. ('{\"a\":1},'):rep(1e6) .. '1]')",
+		loop + "t = {t} end",
+		loop + "t = {a = t} end",
+		loop + "local u = {} u.a, u[1], u[0.5] = t, 1, 1 t = u end",
+		loop + "t = {t, [1e6] = 1} end",
+		loop + "t = {t} t[1e6] = 1 end",
+		loop + "t = {t} rawset(t, 1e6, 1) end",
+		loop + "t = {t} table.insert(t, 1e6, 1) end",
+		loop + "t = {t} setmetatable({}, {__newindex = t})[1e6] = 1 end",
+		loop + "t = {t, big:byte(1, 1e4)} end",
+		loop + "local u = t t = function() return u end end",
+		loop + "t[i] = big:upper() end",
+		loop + "t[i] = string.format('%s%d', big, i) end",
+		loop + "t[i] = select(2, pcall(function() error(big) end)) end",
+	} {
+		h := new(host)
+		if reply, err := runWith(t, h, source); !errors.Is(err, ErrLimit) || h.peak > 2*maxBytes {
+			t.Errorf("%s => %.80q, %v, with %d MiB in use", source, reply, err, h.peak>>20)
+		}
+	}
+}
+
+func TestNestingEndsInAnError(t *testing.T) {
+	for _, source := range []string{"return " + strings.Repeat("{", 20000) + strings.Repeat("}", 20000), "return 1" + strings.Repeat("+x", 20000), strings.Repeat(" ", MaxSourceBytes+1)} {
+		if _, err := Compile(source); err == nil {
+			t.Errorf("%.20s... compiles", source)
+		}
+	}
+	for _, source := range []string{
+		"local function f() return 1 + f() end return f()",
+		"local function f() return (('x'):gsub('.', f)) end return f()",
+		"local t = {} t[1] = t return t",
+		"local t = {} t[1] = t return cjson.encode(t)",
+		"return cjson.decode(('['):rep(5000) .. (']'):rep(5000))",
+		"return ('a'):rep(1e5):match(('a?'):rep(1e5))",
+		"return unpack({}, 1, 1e9)",
+	} {
+		if reply, err := runWith(t, new(host), source); !errors.Is(err, ErrLimit) && !strings.HasPrefix(reply, "-ERR") {
+			t.Errorf("%s => %.80q, %v", source, reply, err)
+		}
+	}
+}
+
+func TestAScriptReachesNothingThatOutlastsIt(t *testing.T) {
+	for source := range strings.SplitSeq("x = 1;_G.x = 1;function f() end;rawset(_G, 'x', 1);redis.call = 1;math.x = 1;table.insert(string, 1);setmetatable(cjson, {});"+
+		"getmetatable('').__index = {};getmetatable(_G).__index = {};return io;return os;return load;return loadstring;return loadfile;return dofile;return require;return getfenv;return debug", ";") {
+		if reply, err := runWith(t, new(host), source); !strings.HasPrefix(reply, "-ERR") {
+			t.Errorf("%s => %q, %v", source, reply, err)
+		}
+	}
+	if reply, _ := runWith(t, new(host), `return {err = 'a\r\n+OK'}`); reply != "-a  +OK\r\n" {
+		t.Errorf("an error with a line end is sent as %q", reply)
+	}
+}
