@@ -87,6 +87,7 @@ Written by `go run ./tools/journal`.
 - [Restarts that are not felt](decisions/restarts.md)
 - [A node that works in rounds](decisions/rounds.md)
 - [Salvage and the scrub, apart from the engine](decisions/salvage-apart.md)
+- [MULTI and Lua, on one kind of transaction](decisions/scripts.md)
 - [Security](decisions/security.md)
 - [Sending: at once, or spaced by the round trip](decisions/sending.md)
 - [A cluster serves only when it is whole](decisions/serving-only-when-whole.md)
