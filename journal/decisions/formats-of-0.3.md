@@ -18,8 +18,9 @@ This entry fixes where each new field goes before any is built. **It is an agree
 | `LogSectors` | The Raft log, format 3, from a new segment on | Each sector of 512 bytes ends with a stamp of 16, and the sync of a frame also writes a page of parity. New files are filled with stamped sectors. [Where that departs from the agreement](one-sync.md) | Format 2, with two syncs |
 | `VouchedReads` | Frames from a client; the heartbeat, as kind 64; the forward, as kind 65 | A frame begins with its sender's machine and clock. A heartbeat adds the last one heard and its machine, and a forward its sender's clock. [Why](vouched-reads.md) | A follower confirms the read |
 | `ClosedRanges` | A request, an entry and a range's records | The op `SetGate`, the flag `ForRestore` and the record `a`. See [serving-only-when-whole.md](serving-only-when-whole.md) | A restore is refused |
-| `LinkCounts`, `LinkCredit` | The heartbeat, as kind 64 | After the fields of 0.2.0, one record for each loop: bytes received, processed and synced on that loop's link, and the byte up to which the peer may send. All count from the link's last handshake, and never fall, so a lost heartbeat costs nothing. Raft's frames repeat the last of them, since credit cannot wait 200 ms. Until credit is built there is only [a count of messages](behind-or-stuck.md) | A fixed window |
-| `RangeLoops` | The descriptor, tag 1; the hello; the directory | A lane from 0 to 15, the same on all replicas. A node runs lane L in loop L mod its number of loops. It changes by an entry in the range's log, and a split's parts begin in their parent's. The hello of a Raft link names its lanes | Lane 0, and one loop |
+| `LinkCounts` | The heartbeat, as kind 64 | [A count of messages](behind-or-stuck.md) | Only answers to probes show progress |
+| `LinkCredit` | The probe, as kind 66 | Whether it follows bulk, and in an answer the bytes that may follow it. [Why](followers-grant-credit.md) | The sender's own window |
+| `RangeLoops` | Nowhere | A lane in the descriptor was agreed, and [proved needless](several-loops.md) | |
 | `FiveReplicas` | The descriptor, tag 2 | The number of voters that the range should have: 3 or 5. A descriptor may then list up to six replicas. A move without a target only removes | 3 |
 | `LogOnlyVoter` | Two kinds of message. Tag 3 of the descriptor was agreed, and [is not used](log-only-voter.md) | One invites a voter to skip. The other carries the tail of its log to a voter that has data | None lacks data |
 | `Transactions` | A request with a new op; kinds of entry from 32 | `Key` is the first key, which routes it, and `Value` is a section: the conditions, and then the writes, each encoded as an entry encodes one. So sessions, stamps, forwarding and retries see one ordinary write | Refused as unsupported |

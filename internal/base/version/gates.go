@@ -8,6 +8,9 @@ const (
 	// LogSectors is format 3 of the Raft log, in which each sector carries its own proof, and a batch needs one sync.
 	LogSectors = V0_3
 
+	// LinkCredit has the answers to probes grant room for appends, and bulky appends take a connection of their own.
+	LinkCredit = V0_3
+
 	// Receipts has entries carry readings of their range's clock. Logs and range states then keep track of those, and replicas tell their ages.
 	Receipts = V0_3
 
@@ -49,7 +52,6 @@ const (
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.
 const (
-	LinkCredit   = V0_3 // Followers tell leaders how much they may send.
 	FiveReplicas = V0_3 // A descriptor names its number of voters.
 	TypedValues  = V0_3 // A stored value's header may have a type.
 )

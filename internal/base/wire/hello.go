@@ -44,7 +44,7 @@ const (
 	LaneHeartbeat                 // Heartbeats.
 	LaneSnapshot                  // An Offer, and the data that follows it.
 	LaneControl                   // HTTP.
-	LaneAnswer                    // Answers to forwarded reads, and trial appends, which must not delay replication.
+	LaneBulk                      // Bulky appends, answers to forwarded reads, and trial appends, which must delay no small message.
 )
 
 // BetweenNodes reports whether only members of the cluster may use l.
@@ -106,7 +106,7 @@ func ReadHello(r *codec.Reader) Hello {
 		h.Offers = 0
 	}
 	r.Rest()
-	if h.Lane < LaneClient || h.Lane > LaneAnswer {
+	if h.Lane < LaneClient || h.Lane > LaneBulk {
 		r.Fail()
 	}
 	return h

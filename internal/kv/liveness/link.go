@@ -54,6 +54,23 @@ func (p *Peer) unused(now clock.Time) bool {
 	return !p.link.used.Load() && now.Sub(p.link.probedAt) < Interval && !p.delays.Owed() && !p.Slow()
 }
 
+// Granted takes the credit in the answer to a probe. Any goroutine may call it.
+func (t *Tracker) Granted(from ranges.NodeID, answer *wire.Probe, now clock.Time) {
+	if p := (*t.peers.Load())[from]; p != nil {
+		p.Credit.For(answer.Bulk).Answered(answer, now)
+	}
+}
+
+// Sharing returns how many peers share a range with this node.
+func (t *Tracker) Sharing() (n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.order {
+		n += min(p.shared, 1)
+	}
+	return n
+}
+
 // answeredProbe takes the answer to a probe. One that a later probe has overtaken tells of a queue that is gone.
 func (p *Peer) answeredProbe(answer *wire.Probe, now clock.Time) {
 	l, trip := &p.link, now.Sub(answer.Sent)

@@ -43,6 +43,7 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 			p.delays.Probed(now)
 			p.link.used.Store(false)
 			p.link.probedAt = now
+			p.Credit.Prompt.Probed(now)
 			send(p.Node, probe)
 		}
 	}

@@ -24,9 +24,6 @@ func (l *leadership) worthSending(m *raftpb.Message) bool {
 	if l.health.Spare(f) {
 		return false
 	}
-	if n := len(m.Entries); n > 0 {
-		l.health.Sent(f, ranges.Index(m.Entries[n-1].GetIndex()))
-	}
 	probing := f.Probing
 	f.Probing = false
 	return len(m.Entries) > 0 || probing || (f.Applied < l.Urgent && l.Urgent <= ranges.Index(m.GetCommit()))
@@ -76,13 +73,16 @@ func (r *Replica) driveFollowers() {
 
 	for i := range l.Followers {
 		f := &l.Followers[i]
+		if f.Skipped && f.Peer.Answers() {
+			(*spender)(r).resume(f)
+		}
 		timeout := view.NoticeAfter
 		switch {
 		case !f.Peer.Answers() || (r.offers.UnderWay(f.ID) && f.Match < r.Log.Truncated()):
 			continue
 		case f.Epoch != f.Peer.Epoch():
 			timeout = view.LostAfter
-		case r.lead.health.Spare(f):
+		case r.lead.health.Spare(f) || f.Skipped:
 			continue
 		case f.Match < l.Last:
 			timeout = view.LostAfter

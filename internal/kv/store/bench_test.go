@@ -91,7 +91,6 @@ type trio struct {
 	rand     *rand.Rand
 	leaders  []*member // By range, from ranges.FirstRange.
 	messages int
-	unsent   [4]int // What waits to be sent to each node.
 
 	idle    []*benchWrite
 	pending int
@@ -108,9 +107,10 @@ type member struct {
 	inbox [4][]byte // By sender.
 	jobs  []func()
 
-	lag  time.Duration
-	loss float64
-	late []lateMessage
+	lag       time.Duration
+	probesLag bool
+	loss      float64
+	late      []lateMessage
 }
 
 type lateMessage struct {
@@ -122,7 +122,7 @@ type lateMessage struct {
 func (m *member) receive(from ranges.NodeID, msg *wire.Message) {
 	switch {
 	case m.loss > 0 && len(msg.Raft.GetEntries()) > 0 && m.trio.rand.Float64() < m.loss:
-	case m.lag > 0 && msg.Kind == wire.KindRaft:
+	case m.lag > 0 && (msg.Kind == wire.KindRaft || m.probesLag && msg.Kind == wire.KindProbe):
 		m.late = append(m.late, lateMessage{m.trio.now.Add(m.lag), from, *msg})
 	default:
 		m.store.Receive(from, msg)
@@ -236,7 +236,7 @@ func (m *member) Send(to ranges.NodeID, msg *wire.Message) {
 
 func (*member) Narrow(_, _ bool) {}
 
-func (m *member) Unsent(to ranges.NodeID) int { return m.trio.unsent[to] }
+func (*member) Unsent(ranges.NodeID) int { return 0 }
 
 func (m *member) Read(work func() error, done func()) { m.Run(Read, work, done) }
 

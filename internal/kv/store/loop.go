@@ -144,7 +144,10 @@ func (l *Loop) End() clock.Time {
 	}
 	tended := l.tendIfDue(l.now)
 	next := clock.Never
-	t.beside(func() { next = min(s.groupCommit(s.env.Now(), false), s.answerProbes(l.now)) })
+	t.beside(func() {
+		now := s.env.Now()
+		next = min(s.groupCommit(now, false), s.answerProbes(now), s.node.Peers.Bank.Tick(now, s.sendProbe))
+	})
 	if tended {
 		next = min(next, clock.Time(t.tendAt.Load()))
 		if t.dueBy(0) {

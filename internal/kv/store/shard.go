@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica"
@@ -156,7 +157,8 @@ func (sh *shard) turn(now clock.Time) {
 		sh.route(&sh.mail.answers[i])
 	}
 	appends := sh.mail.nextAppends(sh.appendsPerTurn())
-	full := len(appends) > 0 && sh.node.Log.Unsynced() > sh.node.Limit(maxUnsyncedBytes)
+	// A leader of version 0.2.0 knows nothing of credit.
+	full := sh.node.Settings.ClusterVersion < version.LinkCredit && sh.node.Log.Unsynced() > sh.node.Limit(maxUnsyncedBytes)
 	for i := range appends {
 		if e := &appends[i]; !full || e.msg.Kind != wire.KindRaft || len(e.msg.Raft.Entries) == 0 { // The leader will send the others again.
 			sh.route(e)

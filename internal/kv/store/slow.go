@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica"
@@ -55,7 +56,7 @@ type askedProbes struct {
 // An askedProbe is one that a peer has sent, and that has not been answered.
 type askedProbe struct {
 	from  ranges.NodeID
-	sent  clock.Time
+	probe *wire.Probe
 	turns int // How many more turns it waits.
 }
 
@@ -63,12 +64,15 @@ type askedProbe struct {
 func (s *Store) receiveProbe(from ranges.NodeID, p *wire.Probe) {
 	if p.Answer {
 		now := s.env.Now()
-		s.scheduler.postUnhurried(func() { s.node.Peers.Answered(from, p, now) })
+		s.node.Peers.Granted(from, p, now)
+		if !p.Bulk {
+			s.scheduler.postUnhurried(func() { s.node.Peers.Answered(from, p, now) })
+		}
 		return
 	}
 	s.probes.mu.Lock()
 	defer s.probes.mu.Unlock()
-	s.probes.asked = append(s.probes.asked, askedProbe{from, p.Sent, s.Backlog()})
+	s.probes.asked = append(s.probes.asked, askedProbe{from, p, s.Backlog()})
 }
 
 // answerProbes answers the probes that have waited long enough. Each answer states how long a sync
@@ -83,7 +87,12 @@ func (s *Store) answerProbes(now clock.Time) (next clock.Time) {
 			p.turns--
 			waiting = append(waiting, p)
 		} else {
-			s.sendProbe(p.from, &wire.Probe{Sent: p.sent, Answer: true, Sync: s.disk.syncTime(now)})
+			answer := &wire.Probe{Sent: p.probe.Sent, Bulk: p.probe.Bulk, Answer: true, Sync: s.disk.syncTime(now)}
+			if s.node.Settings.ClusterVersion >= version.LinkCredit {
+				room := s.node.Limit(maxUnsyncedBytes) - s.node.Log.Unsynced()
+				answer.Grants, answer.Room = true, max(room, 0)/int64(max(s.node.Peers.Sharing(), 1))
+			}
+			s.sendProbe(p.from, answer)
 		}
 	}
 	s.probes.asked = waiting
@@ -95,5 +104,5 @@ func (s *Store) answerProbes(now clock.Time) (next clock.Time) {
 
 func (s *Store) sendProbe(to ranges.NodeID, p *wire.Probe) {
 	s.messagesSent.Add(1)
-	s.env.Send(to, &wire.Message{Kind: wire.KindProbe, Probe: p})
+	s.env.Send(to, &wire.Message{Kind: wire.KindProbe, Probe: p, Bulk: p.Bulk && !p.Answer})
 }

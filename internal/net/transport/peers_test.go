@@ -194,7 +194,7 @@ func TestMessagesArriveInOrderAndIntactUnderTLS(t *testing.T) {
 
 func TestAnswersToForwardedReadsDoNotHoldUpTheRaftLane(t *testing.T) {
 	one, two := startPair(t, nil, nil)
-	one.unread.Store(int32(wire.LaneAnswer))
+	one.unread.Store(int32(wire.LaneBulk))
 	page := &wire.Response{Pairs: []wire.Pair{{Value: make([]byte, wire.ScanPageBytes)}}}
 	const pages = 8
 	for range pages {

@@ -109,7 +109,7 @@ func (l *link) awaitTurn(ctx context.Context, d *dialer, price effort.Cost) {
 	go func() {
 		defer close(paid)
 		use := effort.Link
-		if l.lane == wire.LaneAnswer {
+		if l.lane == wire.LaneBulk {
 			use = effort.Need
 		}
 		if clock.Sleep(ctx, effort.Pause(d.failures)) {

@@ -21,6 +21,7 @@ func (s scene) run(seed uint64, trace io.Writer) Result {
 	p := plainProfile(oneOf(d, 4, 5, 6))
 	p.latency, p.sync, p.turn = d.between(100*us, 1500*us), d.between(300*us, 3*ms), 200*us
 	p.log = raftlog.Options{SegmentBytes: 256 << 10, RetentionBytes: 4 << 20, LimitBytes: 16 << 20, CacheBytes: 1 << 20}
+	p.leastCredit = 1 << 20 / costScale
 	c := newCluster(d, p, trace)
 	l := &openLoad{c: c, ranges: rangesPerNode * p.nodes, hot: sometimes(d, 0.6, 0.1, 0.2)}
 	return c.result(seed, func() { l.play(s) })

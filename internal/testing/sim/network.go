@@ -30,8 +30,8 @@ type network struct {
 
 // A link is one direction between two nodes.
 type link struct {
-	cuts int // How many faults are cutting it.
-	tail time.Duration
+	cuts           int           // How many faults are cutting it.
+	tail, bulkTail time.Duration // When the last message on each connection arrives.
 
 	heldUntil time.Duration // Only heartbeats pass before this.
 }
@@ -100,8 +100,12 @@ func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 		c.after(c.between(10*ms, c.profile.longest), deliver)
 		return
 	}
-	l.tail = max(l.tail, c.now+c.around(c.profile.latency))
-	if at, ever := n.heldUp(from, to, m, l.tail); ever {
+	tail, latency := &l.tail, c.profile.latency
+	if m.Bulk {
+		tail, latency = &l.bulkTail, 2*latency
+	}
+	*tail = max(*tail, c.now+c.around(latency))
+	if at, ever := n.heldUp(from, to, m, *tail); ever {
 		c.after(at-c.now, deliver)
 	}
 }

@@ -22,6 +22,7 @@ type profile struct {
 	// Small ones leave replicas waiting after a turn, as a busy node does. Zero is the store's default.
 	shards, advancesPerTurn int
 	loops                   int // Zero is one whose turns take no time.
+	leastCredit             int64
 	maxPinnedBytes          int64
 
 	unsettle float64 // The chance that a replica leaves Raft's steady path when it advances.
@@ -148,6 +149,7 @@ func drawProfile(d dice) profile {
 	if d.seed >= FirstLaggingSeed {
 		p.lag(d)
 	}
+	p.leastCredit = sometimes[int64](d, 0.3, 2<<10, 8<<10)
 	return p
 }
 

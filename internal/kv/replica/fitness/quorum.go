@@ -57,10 +57,12 @@ func (j *Judge) hasQuorum() bool {
 // the fault may be this leader's. A node that works through a long queue of this one's messages
 // is overloaded instead, and would serve another leader no sooner. That explains a silence
 // of three times its delay, which is enough to find that an append was lost, and send it again.
+// One that is sent nothing while its node keeps granting credit to other ranges owes no answer.
 func (j *Judge) Ignores(f *view.Follower) bool {
 	now := j.Now()
 	silence := j.voter(f).acks.Silence(now)
-	overloaded := silence < 3*f.Peer.Behind(now) && !mutant.On("overload-deposes-leader")
+	waits := f.Skipped && now.Sub(f.Peer.Credit.For(f.SkippedBulk).AnsweredAt()) < IgnoredAfter/2
+	overloaded := (waits || silence < 3*f.Peer.Behind(now)) && !mutant.On("overload-deposes-leader")
 	return !j.voter(f).excused && (silence >= IgnoredAfter && !overloaded || j.overtaken(f))
 }
 

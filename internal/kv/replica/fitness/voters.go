@@ -103,6 +103,9 @@ func (j *Judge) Sent(f *view.Follower, last ranges.Index) {
 	h.inFlight.Observe(j.Now(), uint64(f.Match), uint64(h.sent), health.Limit)
 }
 
+// Resumed says that f, which was skipped for lack of credit, is sent entries again.
+func (j *Judge) Resumed(f *view.Follower) { j.voter(f).acks.Excuse(j.Now()) }
+
 // Heard follows an answer from f.
 func (j *Judge) Heard(f *view.Follower, rejected bool) {
 	if rejected {

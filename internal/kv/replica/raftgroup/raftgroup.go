@@ -321,6 +321,22 @@ func (g *Group) ResendFrom(first ranges.Index, term ranges.Term) {
 	}
 }
 
+// Rewind tells the leader of term that a follower was not sent what Raft has made for it after an entry, and has that made again.
+func (g *Group) Rewind(id ranges.ReplicaID, after ranges.Index, term ranges.Term) {
+	if !g.IsSteady() {
+		g.raw.ReportUnreachable(uint64(id)) // The library can go back only to the last acknowledgement.
+		g.Step(NewMessage(raftpb.MsgHeartbeatResp, id, g.id, term))
+		return
+	}
+	for i := range g.steady.peers {
+		if p := &g.steady.peers[i]; p.id == id {
+			p.next = min(p.next, max(after, p.match)+1)
+			p.unacked = uint16(min(ranges.Index(p.unacked), p.next-1-p.match))
+			p.paused, p.due, g.steady.pending = false, true, true
+		}
+	}
+}
+
 // NewMessage returns a message as Raft would make it.
 func NewMessage(kind raftpb.MessageType, from, to ranges.ReplicaID, term ranges.Term) *raftpb.Message {
 	return &raftpb.Message{Type: kind.Enum(), From: new(uint64(from)), To: new(uint64(to)), Term: new(uint64(term))}

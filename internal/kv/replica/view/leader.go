@@ -48,6 +48,11 @@ type Follower struct {
 	Warm    bool       // It has cached the range.
 	Absent  bool       // Its last answer was that it has no data.
 	LogOnly bool       // It follows without data. See package logonly.
+
+	// It is sent nothing after entry SkippedAfter until it has credit: for bulk, if SkippedBulk. It is Queued while it waits its turn for some.
+	Skipped, SkippedBulk, Queued bool
+	SkippedAfter                 ranges.Index
+	BulkThrough                  ranges.Index // The last entry that was sent to it as bulk.
 }
 
 // Follower returns nil for the leader itself, and for a replica that is no member.
