@@ -120,7 +120,7 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 	n := p.node(to.ID)
 	was := *n
 	// Free space changes all the time, and alone is no reason to visit the node's ranges.
-	n.Room, n.Strained = to.Room, to.Strained
+	n.Room, n.Strained, n.Busy = to.Room, to.Strained, to.Busy
 	if n.lacksRoom && n.Room.Free > was.Room.Free {
 		n.lacksRoom, p.unpark = false, p.queues[parked].Len()
 	}

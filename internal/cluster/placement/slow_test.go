@@ -118,3 +118,18 @@ func TestLeadersAreEvenWithinOneRangeUnlessANodeIsSpared(t *testing.T) {
 		t.Errorf("the cluster was even %d times without an excuse, and %d times with one", plain, excused)
 	}
 }
+
+func TestASlowNodesHotRangeGoesToTheVoterWithMostTime(t *testing.T) {
+	for idle := ranges.NodeID(2); idle <= 3; idle++ {
+		m := even(t, 3, 30, 1<<20)
+		hot := m.ranges[1+slices.IndexFunc(m.ranges[1:], func(r *ranges.Report) bool { return r.Leader == 1 })]
+		hot.WritesPerS = 20_000
+		m.report(hot)
+		m.set(5-idle, func(n *Node) { n.Busy = 0.9 })
+		m.set(1, func(n *Node) { n.Slow = true })
+		m.run(time.Second)
+		if hot.Leader != idle {
+			t.Errorf("it went to %v, and %v is idle", hot.Leader, idle)
+		}
+	}
+}
