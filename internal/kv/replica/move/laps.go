@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -20,7 +21,8 @@ const (
 type laps struct {
 	goal   ranges.Index
 	began  clock.Time
-	prompt int // How many in a row.
+	prompt int           // How many in a row.
+	last   time.Duration // What the one before took.
 }
 
 // timeFollowers ends the laps that are complete or overdue.
@@ -28,11 +30,15 @@ func (m *Mover) timeFollowers(now clock.Time) {
 	for i := range m.Followers {
 		f := &m.Followers[i]
 		l := &m.copyTo(f).laps
-		if l.began == 0 || now.Sub(l.began) > promptLap {
-			l.prompt = -1 // The present one does not count either.
+		if l.began == 0 || f.Match == 0 || now.Sub(l.began) > promptLap {
+			l.prompt = -1 // The present one does not count either. One that a snapshot ends says nothing of the log.
 		}
 		if min(f.Match, f.Applied) >= l.goal && m.Commit > l.goal {
-			*l = laps{goal: m.Commit, began: now, prompt: l.prompt + 1}
+			took := now.Sub(cmp.Or(l.began, now))
+			if took > max(promptLap/2, l.last*3/2) {
+				l.prompt = -1 // It is losing ground. Its first laps are short only because it began level.
+			}
+			*l = laps{goal: m.Commit, began: now, prompt: l.prompt + 1, last: took}
 		}
 	}
 }
