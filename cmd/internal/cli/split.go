@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -75,7 +76,7 @@ func explainWait(ctx context.Context, c api.Cluster, keys []api.Key, tell func(n
 	for clock.Sleep(ctx, explainAfter) {
 		for _, key := range keys {
 			list, _ := c.Ranges(ctx, api.RangeQuery{Key: &key}) // The split does not depend on it.
-			if len(list) == 1 && list[0].Start != key && len(list[0].Replicas) > ranges.Copies {
+			if len(list) == 1 && list[0].Start != key && slices.ContainsFunc(list[0].Replicas, func(r api.Replica) bool { return r.Role != ranges.Voter.String() }) {
 				tell(fmt.Sprintf("waiting for the move of %v; `drover moves cancel %d` ends it now", list[0].ID, list[0].ID))
 				return
 			}

@@ -109,7 +109,7 @@ func (d *Descriptor) Voters() (n int) {
 	return n
 }
 
-// Replicated reports whether the range has as many Voters as it should.
+// Replicated reports whether the range has enough Voters to lose one.
 func (d *Descriptor) Replicated() bool { return d.Voters() >= Copies }
 
 // Quorum reports whether the replicas that agree are a majority of every voter

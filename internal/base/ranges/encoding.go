@@ -28,7 +28,7 @@ func ReadDescriptor(r *codec.Reader) *Descriptor {
 		Generation: codec.Uint[Generation](r),
 	}
 	n := r.Count()
-	if n > Copies+1 {
+	if n > MaxCopies+1 {
 		r.Fail()
 		return d
 	}

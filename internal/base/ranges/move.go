@@ -30,20 +30,20 @@ func (p Priority) String() string {
 // A Move is the one change of membership that a range may have under way. It is
 // part of the descriptor, so any leader can finish what another began.
 type Move struct {
-	Target   ReplicaID // The new replica. Zero when nothing is moving.
+	Target   ReplicaID // The new replica. Zero when the move only removes one.
 	Source   ReplicaID // The replica that it replaces. Zero when it only adds one.
 	Priority Priority
 }
 
 // Active reports whether there is a move.
-func (m Move) Active() bool { return m.Target != 0 }
+func (m Move) Active() bool { return m.Target != 0 || m.Source != 0 }
 
 // A Step is one entry in the log on a move's way:
 //
 //	AddLearner → EnterJoint → LeaveJoint → RemoveSource
 //	          ↘ Abandon
 //
-// The source is demoted first and removed later. Removed at once, it might
+// A move without a target begins at EnterJoint. The source is demoted first and removed later. Removed at once, it might
 // delete itself while the others, still joint, needed its vote.
 type Step uint8
 
@@ -75,8 +75,8 @@ func (d *Descriptor) NextStep() Step {
 	return RemoveSource
 }
 
-// BeginMove returns d after AddLearner, for a move between two nodes. With no
-// from, the move only adds a replica.
+// BeginMove returns d after the first step of a move between two nodes. With no
+// from, the move only adds a replica, and with no to it only removes one.
 func (d *Descriptor) BeginMove(from, to NodeID, priority Priority) (*Descriptor, error) {
 	source, hasSource := d.On(from)
 	_, hasTarget := d.On(to)
@@ -85,12 +85,19 @@ func (d *Descriptor) BeginMove(from, to NodeID, priority Priority) (*Descriptor,
 		return nil, fmt.Errorf("%v is already moving", d.ID)
 	case from != 0 && !hasSource:
 		return nil, fmt.Errorf("%v has no replica on %v", d.ID, from)
-	case from == 0 && len(d.Replicas) >= Copies:
-		return nil, fmt.Errorf("%v already has %d replicas", d.ID, Copies)
-	case to == 0 || hasTarget:
+	case from == 0 && len(d.Replicas) >= MaxCopies:
+		return nil, fmt.Errorf("%v already has %d replicas", d.ID, MaxCopies)
+	case to == from || hasTarget:
 		return nil, fmt.Errorf("%v cannot take another replica of %v", to, d.ID)
+	case to == 0 && len(d.Replicas) <= Copies:
+		return nil, fmt.Errorf("%v cannot spare one of its %d replicas", d.ID, len(d.Replicas))
 	}
 	n := d.next()
+	if to == 0 {
+		n.Move = Move{Source: source.ID, Priority: priority}
+		n.setRole(source.ID, Outgoing)
+		return n, nil
+	}
 	n.Move = Move{Target: d.NextReplica, Source: source.ID, Priority: priority}
 	n.Replicas = append(n.Replicas, Replica{ID: d.NextReplica, Node: to, Role: Learner})
 	n.NextReplica++

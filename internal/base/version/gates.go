@@ -46,12 +46,14 @@ const (
 	// MapDifferences is the call by which a node says which routes it has, and gets the others.
 	MapDifferences = V0_3
 
+	// FiveReplicas is a descriptor with more than three voters, or with a move that only removes one.
+	FiveReplicas = V0_3
+
 	// DrainSets has one call to the planner name several nodes to drain.
 	DrainSets = V0_3
 )
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.
 const (
-	FiveReplicas = V0_3 // A descriptor names its number of voters.
-	TypedValues  = V0_3 // A stored value's header may have a type.
+	TypedValues = V0_3 // A stored value's header may have a type.
 )

@@ -39,7 +39,7 @@ type Status struct {
 	// UnderReplicated and Crowded also count the system range.
 	Ranges          int `json:"ranges"`
 	Unavailable     int `json:"unavailable"`      // No leader, no live majority, or no commit while writes wait.
-	UnderReplicated int `json:"under_replicated"` // Fewer than three voters that keep up.
+	UnderReplicated int `json:"under_replicated"` // Fewer voters keep up than the setting replicas asks for.
 	Crowded         int `json:"crowded"`          // Not in as many zones as they can be.
 	Waiting         int `json:"waiting"`          // Replicas on live nodes that have lost their data, and wait for a copy.
 

@@ -14,11 +14,13 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/bytesize"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
 // Settings are the cluster's settings, parsed.
 type Settings struct {
+	Replicas       int
 	RangeBytes     int64
 	SplitByLoad    bool
 	DeadAfter      time.Duration
@@ -36,6 +38,15 @@ type setting struct {
 }
 
 var settings = []setting{
+	// Five let a range lose two nodes. They are off because they take five thirds of the disk, and twice the traffic between
+	// nodes. Set it where a node may fail while another is down for upkeep. See journal/decisions/five-replicas.md.
+	{"replicas", "3", "how many nodes hold each range: 3 outlive the loss of one node, and 5 of two", func(s *Settings, v string) error {
+		s.Replicas, _ = strconv.Atoi(v)
+		if s.Replicas != ranges.Copies && s.Replicas != ranges.MaxCopies {
+			return errors.New("3 or 5")
+		}
+		return nil
+	}},
 	{"range-size", "256MiB", "a range splits when it grows past this", func(s *Settings, v string) (err error) {
 		s.RangeBytes, err = parseBytes(v, 4<<10)
 		return err
@@ -180,6 +191,11 @@ func (r *List) Set(name, value string) error {
 	if err := Check(name, value); err != nil {
 		return err
 	}
+	if name == "replicas" {
+		if err := r.checkReplicas(value); err != nil {
+			return err
+		}
+	}
 	total := len(value) - len(r.Values[name])
 	for _, v := range r.Values {
 		total += len(v)
@@ -191,5 +207,24 @@ func (r *List) Set(name, value string) error {
 		r.Values = map[string]string{}
 	}
 	r.Values[name] = value
+	return nil
+}
+
+// checkReplicas returns nil if the cluster can keep as many replicas as a valid value says.
+func (r *List) checkReplicas(value string) error {
+	wanted, _ := strconv.Atoi(value)
+	staying := 0
+	for _, m := range r.Members {
+		if !m.Dead && !m.Draining && !m.Displaced {
+			staying++
+		}
+	}
+	switch {
+	case wanted <= r.Settings().Replicas:
+	case r.ClusterVersion < version.FiveReplicas:
+		return api.Errorf(api.Refused, "%d replicas need the upgrade to be finished: run `drover upgrade finish`", wanted)
+	case staying < wanted:
+		return api.Errorf(api.Refused, "%d replicas need as many nodes, and only %d are neither dead nor draining: add nodes first", wanted, staying)
+	}
 	return nil
 }

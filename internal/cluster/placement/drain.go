@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -18,16 +20,17 @@ func (p *Planner) CanDrain(ids ...ranges.NodeID) error {
 		}
 		leaving[n], needed, someMember = true, needed || len(n.ranges) > 0, someMember || n.member()
 	}
-	rest, zones := p.where(func(n *node) bool { return n.member() && !leaving[n] }), map[*zone]bool{}
+	rest, zones := p.where(func(n *node) bool { return n.member() && !leaving[n] }), map[*zone]*zone{}
 	// A node that holds nothing may still be where another drain is going.
 	needed = needed || someMember && slices.ContainsFunc(p.nodes, func(n *node) bool { return n.Draining && len(n.ranges) > 0 })
-	if len(rest) < ranges.Copies && needed {
-		return fmt.Errorf("only %d nodes would be left for the %d replicas of each range; add a node first", len(rest), ranges.Copies)
+	if len(rest) < p.copies && needed {
+		return fmt.Errorf("only %d nodes would be left for the %d replicas of each range; add a node first", len(rest), p.copies)
 	}
 	for _, n := range rest {
-		zones[n.zone] = true
+		z := cmp.Or(zones[n.zone], &zone{})
+		zones[n.zone], z.nodes = z, append(z.nodes, n)
 	}
-	limit, checked := max(p.zoneLimit, leastZoneLimit(len(zones))), map[nodeSet]bool{}
+	limit, checked := max(p.zoneLimit, leastZoneLimit(p.copies, slices.Collect(maps.Values(zones)))), map[nodeSet]bool{}
 	for _, id := range ids {
 		for _, ri := range p.byID[id].ranges {
 			if ri.Desc.Move.Active() || checked[ri.nodes] {

@@ -142,7 +142,9 @@ func (m *model) report(r *ranges.Report) {
 func (m *model) replacePlanner() {
 	kept := m.KeptZoneLimit()
 	copysets, _ := m.Copysets(0)
+	copies := m.copies
 	m.Planner = New()
+	m.SetCopies(copies)
 	m.ListCopysets(copysets)
 	m.KeepZoneLimit(kept)
 	for _, n := range m.nodes {
@@ -214,7 +216,7 @@ func (m *model) execute(o Operation) {
 	}
 	switch o.Kind {
 	case Move:
-		if to := m.nodes[o.To-1]; to.Health != Live || to.Room.ForMove(o.Priority) < 0 || to.Draining {
+		if to := m.nodes[max(o.To, 1)-1]; o.To != 0 && (to.Health != Live || to.Room.ForMove(o.Priority) < 0 || to.Draining) {
 			m.Fatalf("%v goes to %+v", o, to)
 		}
 		m.begin(r, o.From, o.To, o.Priority)
@@ -346,7 +348,7 @@ func (m *model) wantZonesApart(limit int) {
 		for _, replica := range r.Desc.Replicas {
 			n := m.nodes[replica.Node-1]
 			zones[n.Zone]++
-			if zones[n.Zone] > limit || n.Health == Dead || n.Draining || len(r.Desc.Replicas) != ranges.Copies {
+			if zones[n.Zone] > limit || n.Health == Dead || n.Draining || len(r.Desc.Replicas) != m.copies {
 				m.Fatalf("%v is badly placed: %+v", r.Desc, m.nodes)
 			}
 		}

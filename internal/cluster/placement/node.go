@@ -166,3 +166,11 @@ func (p *Planner) sample(n *node, limit int, visit func(*rangeInfo) bool) {
 		}
 	}
 }
+
+// id returns zero for no node.
+func (n *node) id() ranges.NodeID {
+	if n == nil {
+		return 0
+	}
+	return n.ID
+}

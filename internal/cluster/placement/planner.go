@@ -39,12 +39,13 @@ type Planner struct {
 
 	zones     []*zone // Largest first.
 	members   int
+	copies    int // How many replicas each range should have.
 	zoneLimit int // The most replicas of a range that belong in one zone.
 	keptLimit int // See reviewKeptLimit. Zero if there is none.
 
 	// crowded[n] counts the ranges that will have at most n replicas in any zone, and n in one, once
 	// their moves are done. exposed[n] counts those that would lose n voters with a zone as they are.
-	crowded, exposed [ranges.Copies + 1]int
+	crowded, exposed [ranges.MaxCopies + 1]int
 
 	// gaps is the sum of the hashes of all starts, less that of all ends. They
 	// cancel when the spans tile the key space.
@@ -97,6 +98,7 @@ func New() *Planner {
 		byID:      map[ranges.NodeID]*node{},
 		ranges:    map[ranges.RangeID]*rangeInfo{},
 		copysets:  copysetList{byNodes: map[nodeSet]*copyset{}, untidy: true},
+		copies:    ranges.Copies,
 		zoneLimit: ranges.Copies,
 		deadAfter: math.MaxInt64,
 	}
@@ -287,7 +289,7 @@ func (p *Planner) PlanEarly(now clock.Time, allHeard bool) []Operation {
 	p.divideShares()
 	p.serve(repairing, func(ri *rangeInfo) {
 		need := p.neededMove(ri)
-		if ri.unavailable || ri.reportedBy != ri.leader { // Its size must be known.
+		if ri.unavailable || need.removes || ri.reportedBy != ri.leader { // Its size must be known.
 			return
 		}
 		h := hop{need.from, p.chooseReplacementTarget(ri, need)}

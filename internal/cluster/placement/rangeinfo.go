@@ -22,9 +22,9 @@ import (
 //     exactly if an operation is pending.
 type rangeInfo struct {
 	ranges.Report
-	nodes  nodeSet                  // Desc's nodes, in Desc's order.
-	slots  [ranges.Copies + 1]int32 // The range's index in each node's ranges.
-	leader *node                    // Nil unless the reported leader has a replica.
+	nodes  nodeSet                     // Desc's nodes, in Desc's order.
+	slots  [ranges.MaxCopies + 1]int32 // The range's index in each node's ranges.
+	leader *node                       // Nil unless the reported leader has a replica.
 
 	reportedBy       *node // The leader that Voters came from.
 	absences         []absence
@@ -53,11 +53,11 @@ type rangeInfo struct {
 	element                      *list.Element
 }
 
-// A hop moves one replica. Without from, it adds one.
+// A hop moves one replica. Without from it adds one, and without to it removes one.
 type hop struct{ from, to *node }
 
 // A nodeSet is the nodes of one range, followed by nils.
-type nodeSet [ranges.Copies + 1]*node
+type nodeSet [ranges.MaxCopies + 1]*node
 
 func (set *nodeSet) all() []*node {
 	if end := slices.Index(set[:], nil); end >= 0 {

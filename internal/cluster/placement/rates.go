@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 // Traffic is evened out in two kinds. A range's leader serves all of its requests, and
@@ -155,10 +154,10 @@ func (k kind) part(n *node) float64 {
 
 // divideTraffic works out the fair shares of traffic.
 func (p *Planner) divideTraffic() {
-	r, w := p.share(requests, 1), p.share(writes, ranges.Copies)
+	r, w := p.share(requests, 1), p.share(writes, float64(p.copies))
 	// Writes need be even only as far as they are a node's work.
 	w.floor = max(w.floor, float64(r.with.now)/writeCost)
-	w.unit += r.mean / ranges.Copies / writeCost
+	w.unit += r.mean / float64(p.copies) / writeCost
 	p.fair = [kinds]fairShare{requests: r, writes: w}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 // connected reports whether any range at all could go from a to b. With each copy
 // kept to a zone of its own, and no zone to spare, replicas never leave their zones.
 func (p *Planner) connected(a, b *node) bool {
-	return a != b && (a.zone == b.zone || len(p.zones) != ranges.Copies || p.zoneLimit > 1)
+	return a != b && (a.zone == b.zone || len(p.zones) != p.copies || p.zoneLimit > 1)
 }
 
 // divideShares works out what each node should hold. Shares are equal, except
@@ -42,7 +41,7 @@ func (p *Planner) divideShares() {
 			}
 		}
 	}
-	keepUnplaced(p.zones, p.userRanges()*ranges.Copies, p.userRanges()*float64(p.zoneLimit))
+	keepUnplaced(p.zones, p.userRanges()*float64(p.copies), p.userRanges()*float64(p.zoneLimit))
 	var sum holding
 	p.fullShare = 0
 	for _, n := range p.nodes {
@@ -66,7 +65,7 @@ func (p *Planner) levelShares() {
 	}
 	for again := true; again; {
 		again = false
-		left, open := count*ranges.Copies, 0.0
+		left, open := count*float64(p.copies), 0.0
 		for _, z := range p.zones {
 			for _, n := range z.nodes {
 				if z.full || n.capped {

@@ -49,7 +49,7 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, need need) (best *node)
 		if !n.member() || n.Health != Live || ri.nodes.has(n) || !missing && !p.allowsMeanwhile(&ri.nodes, h) {
 			continue
 		}
-		if n.Slow && need.priority() != ranges.Repair && !from.Draining {
+		if n.Slow && need.priority() != ranges.Repair && from != nil && !from.Draining {
 			continue
 		}
 		if n.Provisional && !missing || p.outage && ri.nodes.staked(h) {

@@ -42,8 +42,9 @@ func (f *pendingOp) noteStart(now clock.Time) {
 	if f.kind != Move {
 		return
 	}
-	f.to.window.note(f.since, now)
-	if f.from != nil {
-		f.from.window.note(f.since, now)
+	for _, n := range [...]*node{f.to, f.from} {
+		if n != nil {
+			n.window.note(f.since, now)
+		}
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 // Keeping replicas apart conflicts with equal shares when zones are unequal: a zone of
@@ -42,8 +40,8 @@ func (p *Planner) groupZones() {
 
 // chooseZoneLimit sets the lowest limit that the zones can bear, that is met, or that is to be kept.
 func (p *Planner) chooseZoneLimit() {
-	limit := leastZoneLimit(len(p.zones))
-	for limit < ranges.Copies && (p.keptLimit == 0 || limit < p.keptLimit) && !p.bearable(limit) && p.exceeded(limit) {
+	limit := leastZoneLimit(p.copies, p.zones)
+	for limit < p.copies && (p.keptLimit == 0 || limit < p.keptLimit) && !p.bearable(limit) && p.exceeded(limit) {
 		limit++
 	}
 	if limit != p.zoneLimit {
@@ -65,10 +63,10 @@ func (p *Planner) reviewKeptLimit() {
 	if slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.member() && len(n.ranges) > 0 }) {
 		return
 	}
-	if p.keptLimit < leastZoneLimit(len(p.zones)) {
+	if p.keptLimit < leastZoneLimit(p.copies, p.zones) {
 		p.keptLimit = 0
 	}
-	if p.zoneLimit < cmp.Or(p.keptLimit, ranges.Copies) && !p.exceeded(p.zoneLimit) {
+	if p.zoneLimit < cmp.Or(p.keptLimit, p.copies) && !p.exceeded(p.zoneLimit) {
 		p.keptLimit = p.zoneLimit
 	}
 }
@@ -80,26 +78,34 @@ func (p *Planner) KeptZoneLimit() int { return p.keptLimit }
 // KeepZoneLimit takes what an earlier planner's KeptZoneLimit returned.
 func (p *Planner) KeepZoneLimit(limit int) { p.keptLimit = limit }
 
-// leastZoneLimit returns the lowest limit that so many zones make possible.
-func leastZoneLimit(zones int) int {
-	zones = max(zones, 1)
-	return (ranges.Copies + zones - 1) / zones
+// leastZoneLimit returns the lowest limit that the zones, with the nodes that they have, make possible.
+func leastZoneLimit(copies int, zones []*zone) int {
+	count := max(len(zones), 1)
+	for limit := (copies + count - 1) / count; ; limit++ {
+		places, nodes := 0, 0
+		for _, z := range zones {
+			places, nodes = places+min(len(z.nodes), limit), nodes+len(z.nodes)
+		}
+		if places >= min(copies, nodes) {
+			return limit
+		}
+	}
 }
 
 // bearable reports whether the zones are equal enough for a limit. Under it, the largest
-// zones can hold all but one replica of a range, and the other nodes must hold the last
-// replica of every range. A limit of one lets every range outlive the loss of any zone,
+// zones can hold all but the last replicas of a range, and the other nodes must hold those
+// of every range. A limit of just under half lets every range outlive the loss of any zone,
 // which is worth giving those nodes twice an equal share. A higher limit does not, and
 // is kept only where it costs them nothing.
 func (p *Planner) bearable(limit int) bool {
 	others := p.members
-	for _, z := range p.zones[:(ranges.Copies-1)/limit] {
+	for _, z := range p.zones[:(p.copies-1)/limit] {
 		others -= len(z.nodes)
 	}
-	if limit == 1 {
+	if limit == p.copies/2 {
 		others *= 2
 	}
-	return others*ranges.Copies >= p.members
+	return others*p.copies >= p.members*((p.copies-1)%limit+1)
 }
 
 // exceeded reports whether some range has more than limit replicas in one zone.
@@ -117,8 +123,8 @@ func (p *Planner) countCrowding(ri *rangeInfo) {
 			most = max(most, 1+neighbours(&goal, hop{n, n}))
 		}
 	}
-	if most > ranges.Copies || len(goal.all()) < ranges.Copies {
-		most = ranges.Copies
+	if most > p.copies || len(goal.all()) < p.copies {
+		most = p.copies
 	}
 	p.crowded[ri.crowding]--
 	p.crowded[most]++
@@ -148,7 +154,7 @@ func (p *Planner) countExposure(ri *rangeInfo) {
 		most = max(most, before, after)
 	}
 	p.exposed[ri.exposure]--
-	ri.exposure = uint8(min(most, ranges.Copies))
+	ri.exposure = uint8(min(most, p.copies))
 	p.exposed[ri.exposure]++
 }
 
@@ -173,7 +179,7 @@ func (p *Planner) crowdedNode(ri *rangeInfo) (from *node) {
 
 // WhyCrowded says why zones are kept apart less than their number allows, if they are.
 func (p *Planner) WhyCrowded() string {
-	if p.zoneLimit == leastZoneLimit(len(p.zones)) {
+	if p.zoneLimit == leastZoneLimit(p.copies, p.zones) {
 		return ""
 	}
 	largest, smallest := p.zones[0], p.zones[len(p.zones)-1]

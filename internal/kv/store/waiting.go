@@ -97,7 +97,7 @@ func (s *Store) endWait(id ranges.RangeID) {
 
 // addSources notes replicas that w can ask, and asks those that are new to it.
 func (s *Store) addSources(w *waitingReplica, sources ...ranges.Replica) {
-	const most = 2 * (ranges.Copies + 1)
+	const most = 2 * (ranges.MaxCopies + 1)
 	for _, source := range sources {
 		source.Role = ranges.Voter // A change of role does not make it new.
 		known := slices.Index(w.sources, source)

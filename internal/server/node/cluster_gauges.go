@@ -29,7 +29,7 @@ func (h *storeHost) collectCluster(report gauge, out chan<- prometheus.Metric) {
 	}
 	report("cluster_ranges", "User ranges.", int64(s.Ranges))
 	report("cluster_ranges_unavailable", "Ranges with no leader, no live majority, or no commit while writes wait.", int64(s.Unavailable))
-	report("cluster_ranges_under_replicated", "Ranges with fewer than three voters that keep up.", int64(s.UnderReplicated))
+	report("cluster_ranges_under_replicated", "Ranges with fewer voters that keep up than the setting replicas asks for.", int64(s.UnderReplicated))
 	report("cluster_ranges_crowded", "Ranges that are not in as many zones as they can be.", int64(s.Crowded))
 	report("cluster_warnings", "Warnings in the status that are about the cluster, such as of a missing volume or zone.", int64(len(s.Warnings)))
 	report("cluster_replicas_waiting", "Replicas that have lost their data, and wait for a copy.", int64(s.Waiting))

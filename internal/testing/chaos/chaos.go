@@ -85,6 +85,8 @@ func (j *runLog) failed() bool {
 
 // A run is everything that lasts from the first fault to the verdict.
 type run struct {
+	replication replication
+
 	*world
 	opts    Options
 	load    *load

@@ -47,6 +47,7 @@ var faults = []fault{
 	{"surge", (*run).surge},
 	{"join", (*run).join},
 	{"drain", (*run).drain},
+	{"replicas", (*run).changeReplicas},
 }
 
 // nameable has those, and the faults that a run has only if it names them.

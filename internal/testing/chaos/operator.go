@@ -127,7 +127,7 @@ func (r *run) join(ctx context.Context, _ *rand.Rand) error {
 // drain only begins to empty a node, so that later faults strike meanwhile.
 func (r *run) drain(ctx context.Context, rng *rand.Rand) error {
 	staying := r.scene().where(func(c condition) bool { return c.member && !c.leaving })
-	if at := r.pick(rng, 1); len(staying) > fewestNodes && len(at) > 0 {
+	if at := r.pick(rng, 1); len(staying) > r.fewestNodes() && len(at) > 0 {
 		r.note("drain %v", r.names(at))
 		r.set(func(c *condition) { c.leaving = true }, at...)
 	}
@@ -181,6 +181,9 @@ func (r *run) heal(ctx context.Context) error {
 
 // unhealed says what is still wrong. It does not take the planner's word alone.
 func (r *run) unhealed(ctx context.Context) error {
+	if err := r.setReplicas(ctx); err != nil {
+		return err
+	}
 	s := r.scene()
 	if at := s.where(func(c condition) bool { return c.member && (!c.sound() || c.cutOff || c.leaving) }); len(at) > 0 {
 		return fmt.Errorf("%v have not finished joining or leaving", r.names(at))
@@ -198,14 +201,14 @@ func (r *run) unhealed(ctx context.Context) error {
 	for _, d := range all {
 		for _, replica := range d.Replicas {
 			at := s.slotOf(replica.Node)
-			if at == noSlot || replica.Role != ranges.Voter || len(d.Replicas) != ranges.Copies {
+			if at == noSlot || replica.Role != ranges.Voter || len(d.Replicas) != r.replicas() {
 				return fmt.Errorf("the cluster is reported even, but has %v", d)
 			}
 			held[at]++
 		}
 	}
 	members := s.where(func(c condition) bool { return c.member })
-	mean := ranges.Copies * len(all) / len(members)
+	mean := r.replicas() * len(all) / len(members)
 	for _, i := range members {
 		if slack := mean/4 + 2; held[i] < mean-slack || held[i] > mean+slack {
 			return fmt.Errorf("the cluster is reported even, but its nodes hold %v replicas", held)

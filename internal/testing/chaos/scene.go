@@ -13,8 +13,6 @@ type slot int
 const (
 	slots      = 7
 	firstNodes = 5
-	// With fewer, a lost disk's replicas would have nowhere to go.
-	fewestNodes = 4
 
 	noSlot slot = -1
 )

@@ -133,7 +133,7 @@ func (r *run) corruptLog(ctx context.Context, rng *rand.Rand) error {
 		}
 		r.note("%v has kept its store, and is drained", r.nodes[i])
 		r.set(func(c *condition) { c.leaving = true }, i)
-		if len(r.scene().where(func(c condition) bool { return c.member && !c.leaving })) < fewestNodes {
+		if len(r.scene().where(func(c condition) bool { return c.member && !c.leaving })) < r.fewestNodes() {
 			return r.join(ctx, rng)
 		}
 		return nil

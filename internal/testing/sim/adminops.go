@@ -117,7 +117,7 @@ func requestResize(p *process, _ *ranges.Descriptor) error {
 	case !c.noisy || c.chance(0.6):
 	case c.chance(0.4) && len(c.nodes) < 7:
 		c.join()
-	case len(staying) <= ranges.Copies || !slices.Contains(staying, n):
+	case len(staying) <= c.replicas || !slices.Contains(staying, n):
 	case c.chance(0.6):
 		c.tracef("%v drains", n.id)
 		c.count("node-drains")

@@ -17,6 +17,8 @@ const eventBudget = 20_000_000
 // A cluster is one simulated world: machines, the network between them, and the
 // records that the checks go by.
 type cluster struct {
+	replicas int // What the operator last asked for.
+
 	outage outage // Zero until there has been one.
 	queue
 	dice
@@ -76,6 +78,7 @@ func newCluster(d dice, p profile, trace io.Writer) *cluster {
 	c := &cluster{dice: d, profile: p, trace: trace, counts: Counts{}, nextRange: ranges.FirstRange + 1}
 	c.net.c = c
 	c.ledger = ledger{c: c, byID: map[ranges.RangeID]*rangeLedger{}, committedAt: map[wire.WriteID]position{}}
+	c.replicas = max(p.initialVoters, ranges.Copies)
 	var initialVoters []ranges.NodeID
 	for i := range p.nodes {
 		if n := c.addNode(); i < p.initialVoters {

@@ -64,6 +64,12 @@ func (d *disaster) play() {
 	c.runFor(2 * time.Second)
 	stopOperator()
 	c.resumePlanning(c.profile.deadAfter)
+	if len(c.stayingNodes()) < c.replicas {
+		c.replicas = ranges.Copies
+	}
+	if c.profile.enlarged { // A recovery may have lost the latest setting.
+		c.setReplicas(c.replicas)
+	}
 	c.checkAvailable()
 	load.stopped, d.tally.stopped = true, true
 	d.tally.check(report)
@@ -96,6 +102,9 @@ func (d *disaster) strike(enemy *nemesis) {
 		victims = append(victims, c.nodes[i])
 	}
 	lose := oneOf(c.dice, 0, 2, 2, 2, 2, len(c.nodes)-ranges.Copies)
+	if c.replicas != ranges.Copies {
+		lose = min(lose*3/2, len(c.nodes)-ranges.Copies)
+	}
 	for _, n := range victims {
 		if len(d.lost) < lose && !n.destroyed {
 			c.tracef("DISASTER %v is destroyed", n.id)

@@ -13,6 +13,7 @@ import (
 // states that the others need.
 type profile struct {
 	nodes, initialVoters int
+	enlarged             bool // See FirstSeedOfFive.
 	zones                int
 	quorumReads          bool
 	countsParts          bool // New ranges get small IDs, and not the hashes of real ones.
@@ -148,6 +149,8 @@ func drawProfile(d dice) profile {
 	p.loops = sometimes(d, 0.5, 2, 3)
 	if d.seed >= FirstLaggingSeed {
 		p.lag(d)
+	} else if d.seed >= FirstSeedOfFive {
+		p.enlarge(d)
 	}
 	p.leastCredit = sometimes[int64](d, 0.3, 2<<10, 8<<10)
 	return p

@@ -34,7 +34,7 @@ var sicknesses = []fault{
 // time, and it must be given up on, but no other node. Then it is healed.
 func (c *cluster) checkSickNodeReplaced() {
 	staying := c.stayingNodes()
-	if len(staying) <= ranges.Copies {
+	if len(staying) <= c.replicas {
 		return
 	}
 	victim, sickness := pick(c.dice, staying), pick(c.dice, sicknesses)

@@ -59,10 +59,21 @@ var rareDisasters = []string{
 func TestLaggingVoters(t *testing.T) {
 	defer func(all, first uint64) { *seeds, *firstSeed = all, first }(*seeds, *firstSeed)
 	*seeds, *firstSeed = max(*seeds/4, 1), *firstSeed+FirstLaggingSeed
-	for name, run := range map[string]func(uint64, io.Writer) Result{"plain": Run, "disaster": RunDisaster, "copies": RunWithCopies, "transactions": RunWithTransactions} {
+	for name, run := range kindsOfRun {
 		t.Run(name, func(t *testing.T) { runSeeds(t, run, []string{"skipped", "commit-while-log-only", "tail-given"}) })
 	}
 }
+
+// TestFiveReplicas runs a quarter as many of each of four kinds, from FirstSeedOfFive on.
+func TestFiveReplicas(t *testing.T) {
+	defer func(all, first uint64) { *seeds, *firstSeed = all, first }(*seeds, *firstSeed)
+	*seeds, *firstSeed = max(*seeds/4, 1), *firstSeed+FirstSeedOfFive
+	for name, run := range kindsOfRun {
+		t.Run(name, func(t *testing.T) { runSeeds(t, run, []string{"replicas-set-to-3", "replicas-set-to-5"}) })
+	}
+}
+
+var kindsOfRun = map[string]func(uint64, io.Writer) Result{"plain": Run, "disaster": RunDisaster, "copies": RunWithCopies, "transactions": RunWithTransactions}
 
 // TestCopies does the same for runs in which nodes restart from copies of their directories.
 func TestCopies(t *testing.T) { runSeeds(t, RunWithCopies, []string{"start-from-copy"}) }

@@ -23,9 +23,9 @@ func TestWhatAnswersAllow(t *testing.T) {
 		"none":                        {three, nil, nil, false, false, []ranges.NodeID{2, 3}},
 		"a majority":                  {three, nil, answers{2: level}, false, false, []ranges.NodeID{3}},
 		"all":                         {three, nil, answers{2: level, 3: level}, true, true, nil},
-		"a longer log":                {three, nil, answers{2: level, 3: {3, LogEnd{3, 11}}}, false, true, nil},
-		"a longer log of an old term": {three, nil, answers{2: level, 3: {3, LogEnd{2, 99}}}, true, true, nil},
-		"a later term":                {three, nil, answers{2: level, 3: {4, level.Log}}, true, false, nil},
+		"a longer log":                {three, nil, answers{2: level, 3: {Term: 3, Log: LogEnd{3, 11}}}, false, true, nil},
+		"a longer log of an old term": {three, nil, answers{2: level, 3: {Term: 3, Log: LogEnd{2, 99}}}, true, true, nil},
+		"a later term":                {three, nil, answers{2: level, 3: {Term: 4, Log: level.Log}}, true, false, nil},
 		"all that the old disk knows": {three, moved, answers{2: level, 3: level}, false, false, []ranges.NodeID{4}},
 		"all that vote by now":        {three, moved, answers{2: level, 4: level}, true, true, nil},
 		"an only voter":               {alone, nil, answers{2: level}, false, false, nil},
@@ -51,4 +51,31 @@ func TestATermThatBeginsAfterTheFirstAnswersIsFree(t *testing.T) {
 	if !q.MayHaveVoted(3) || q.MayHaveVoted(4) {
 		t.Errorf("it may have voted in term 3: %v, and in term 4: %v", q.MayHaveVoted(3), q.MayHaveVoted(4))
 	}
+}
+
+func TestThreeOfFiveEndADoubtOnlyWithANewEntry(t *testing.T) {
+	desc, q := ranges.InitialDescriptor(2, 1, 2, 3, 4, 5), NewInquiry(1)
+	hear := func(from ranges.ReplicaID, last ranges.Index, sure bool) {
+		q.Hear(from, Answer{Term: 3, Log: LogEnd{3, last}, Sure: sure, Leads: from == 2}, desc)
+	}
+	want := func(follows bool, entryAfter ranges.Index) {
+		t.Helper()
+		if q.MayFollow(desc, 3) != follows || q.WantsEntryAfter(desc, 3) != entryAfter || q.MayElect(desc, LogEnd{3, 11}) {
+			t.Errorf("it may follow: %v, and wants an entry after %d", q.MayFollow(desc, 3), q.WantsEntryAfter(desc, 3))
+		}
+	}
+	hear(2, 10, true)
+	hear(3, 10, true)
+	want(false, 0)
+	hear(4, 10, true)
+	want(false, 10)
+	hear(2, 11, true)
+	hear(3, 11, true)
+	want(false, 10)
+	hear(4, 11, false)
+	want(false, 0)
+	hear(4, 11, true)
+	want(true, 0)
+	desc, _ = desc.BeginMove(3, 6, ranges.Balance)
+	want(false, 0)
 }

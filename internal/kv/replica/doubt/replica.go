@@ -66,12 +66,18 @@ func (d *Doubt) Ask(strangers []ranges.Replica) []ranges.Replica {
 	return asked
 }
 
+// Question returns what to send to those that Ask has returned.
+func (d *Doubt) Question(to ranges.ReplicaID) wire.Message {
+	return wire.Message{Kind: wire.KindAskLog, Range: d.Desc().ID, From: d.Self, To: to, Extra: wire.Extra{Hold: d.inquiry.WantsEntryAfter(d.Desc(), d.Term)}}
+}
+
 // Hear takes a wire.KindLogEnd, and reports whether only word from the present leader is missing to end the doubt.
 func (d *Doubt) Hear(m *wire.Message) bool {
 	if !d.Active() {
 		return false
 	}
-	d.inquiry.Hear(m.From, Answer{Term: m.Extra.Term, Log: LogEnd{Term: m.Extra.CommitTerm, Index: m.Extra.Commit}}, m.Desc)
+	e := m.Extra
+	d.inquiry.Hear(m.From, Answer{Term: e.Term, Log: LogEnd{Term: e.CommitTerm, Index: e.Commit}, Sure: e.Applied != 0, Leads: e.Hold != 0}, m.Desc)
 	return !d.MayHaveDeposed(d.Term)
 }
 

@@ -19,9 +19,14 @@ import (
 // although both of those are faulty, and it has no time to find that out by electing each in turn.
 func (s *Schedule) delay(v View) time.Duration {
 	if s.wasIgnored && s.madeWay != v.Self && v.Peers.Abstains(v.Now) {
-		return v.jitter(Timeout/10) + ranges.Copies*Timeout // Another node may abstain for a fault that has ended.
+		return v.jitter(Timeout/10) + turns(v.Desc) // Another node may abstain for a fault that has ended.
 	}
 	return s.delayWithout(v, 0)
+}
+
+// turns returns how long all of a range's voters take to campaign.
+func turns(d *ranges.Descriptor) time.Duration {
+	return time.Duration(max(d.Voters(), ranges.Copies)) * Timeout
 }
 
 // delayWithout is delay, with a replica that cannot win left out of the order.
@@ -32,7 +37,7 @@ func (s *Schedule) delayWithout(v View, loser ranges.ReplicaID) time.Duration {
 		return moment + patience // To elect it again would cost as much, so the others get that long.
 	}
 	if s.madeWay == v.Self {
-		return moment + (ranges.Copies+1)*Timeout
+		return moment + turns(v.Desc) + Timeout
 	}
 	self, _ := v.Desc.Replica(v.Self)
 	order := campaignOrder{rank: campaignRank(self.Role, v.Peers.Abstains(v.Now))}

@@ -1,7 +1,7 @@
 // Package move decides how a range gains and loses replicas: when a move takes its next step or is abandoned, and
 // who is offered a snapshot, and how urgently. It proposes and applies nothing itself.
 //
-// It promises that a learner is promoted only if the new voters have a healthy majority, that a move which gets nowhere
+// It promises that a learner is promoted, or a voter removed, only if the new voters have a healthy majority, that a move which gets nowhere
 // is reported and then abandoned, and that a replica is offered one snapshot at a time.
 package move
 
@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
@@ -91,9 +92,20 @@ func (m *Mover) copyTo(f *view.Follower) *copying {
 	return &m.copies[i]
 }
 
-// Begin starts the notes on a move. Afterwards the node preferredLeader should lead, if that is not zero.
-func (m *Mover) Begin(preferredLeader ranges.NodeID) {
+// Begin starts the notes on the move that next shows, and returns the step that leads there.
+// Afterwards the node preferredLeader should lead, if that is not zero.
+func (m *Mover) Begin(next *ranges.Descriptor, preferredLeader ranges.NodeID) (ranges.Step, error) {
+	step := ranges.AddLearner
+	switch {
+	case len(next.Replicas) > ranges.Copies+1 && m.Settings.ClusterVersion < version.FiveReplicas:
+		return 0, fmt.Errorf("%v already has %d replicas", next.ID, ranges.Copies)
+	case next.Joint() && !next.Quorum(m.dependable) && !mutant.On("removal-leaves-no-majority"):
+		return 0, errors.New("the other voters would have no healthy majority")
+	case next.Joint():
+		step = ranges.EnterJoint
+	}
 	m.progress = progress{progressAt: m.Now(), preferredLeader: preferredLeader}
+	return step, nil
 }
 
 // End drops them.
