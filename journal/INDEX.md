@@ -30,6 +30,7 @@ Written by `go run ./tools/journal`.
 - [Keys expire by their range's own clock](decisions/expiry.md)
 - [When a read or a write fails](decisions/failed-io.md)
 - [The rough first half minute of load](decisions/first-touches.md)
+- [Five replicas](decisions/five-replicas.md)
 - [Followers grant credit](decisions/followers-grant-credit.md)
 - [The formats of 0.3.0, agreed once](decisions/formats-of-0.3.md)
 - [A full disk](decisions/full-disk.md)
