@@ -114,6 +114,9 @@ type View interface {
 type Stage interface {
 	// Add takes the next pair. Keys must ascend.
 	Add(key, value []byte) error
+	// Prepare takes the records ahead of Commit, which is then given none, and does the work that is this
+	// stage's alone. Prepared stages that commit at the same time share the rest.
+	Prepare(records []Record) error
 	// Commit makes the pairs and records durable and visible, all or nothing.
 	// No two records may share a name. If it fails, the stage is aborted.
 	Commit(records []Record) (Home, error)

@@ -133,3 +133,14 @@ func (db *DB) OpenValueBytes() int64 {
 	defer db.values.mu.RUnlock()
 	return db.values.bytes
 }
+
+// HoldCommitter stops the committer, and so the sealing of layers by their age.
+func (db *DB) HoldCommitter() (release func()) {
+	held, released := make(chan struct{}), make(chan struct{})
+	db.queue.then(func() { close(held); <-released })
+	<-held
+	return func() { close(released) }
+}
+
+// Layers returns how many the overlay has.
+func (db *DB) Layers() int { return len(*db.queue.overlay.Load()) }

@@ -1,20 +1,23 @@
 package engine
 
 import (
+	"bytes"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
 )
 
-// A view is a Pebble snapshot that the committer takes between two layers. A later drop cannot
-// harm it, because drops are range tombstones. Pebble's excise would ignore the snapshot.
+// A view is a Pebble snapshot that the committer takes between two layers, and what the second had of the span by then.
+// A later drop cannot harm it, because drops are range tombstones. Pebble's excise would ignore the snapshot.
 type view struct {
 	db       *DB
 	space    Space
 	span     ranges.Span
 	taken    chan struct{}
 	snapshot *pebble.Snapshot
+	recent   []Op             // The last write of each key that the snapshot lacks, in order.
 	cached   bool             // The view may take values from the row cache.
 	asOf     rowcache.Version // Such a value must be no later than this layer.
 }
@@ -27,8 +30,23 @@ func (db *DB) CachedView(space Space, span ranges.Span) View { return db.newView
 
 func (db *DB) newView(space Space, span ranges.Span, cached bool) *view {
 	v := &view{db: db, space: space, span: span, cached: cached, taken: make(chan struct{})}
-	db.queue.then(func() {
-		v.snapshot, v.asOf = db.pebble.NewSnapshot(), (*db.queue.overlay.Load())[0].number-1
+	q := &db.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	// Snapshots come dozens a second, and Pebble gets a hot key once for each layer. So theirs seal none if they can help it.
+	if (!cached && q.active.last != 0) || (overlay{q.active}).drops(space, span) {
+		q.seal()
+	}
+	l, newest := q.active, q.active.newest.Load()
+	q.beforeActive(func() {
+		v.snapshot, v.asOf = db.pebble.NewSnapshot(), l.number-1
+		for _, n := range l.sortedSince(&run{}, newest, func(n *node) bool { return n.within(space, span) }) {
+			op := Op{Kind: PutData, Key: bytes.Clone(n.key.Bytes), Value: bytes.Clone(n.value)} // The view may long outlast the layer.
+			if !n.found {
+				op.Kind = DeleteData
+			}
+			v.recent = append(v.recent, op)
+		}
 		db.views[v] = struct{}{}
 		close(v.taken)
 	})
@@ -47,18 +65,28 @@ func (v *view) Scan(visit func(key, value []byte) bool) error {
 	w := windows.Get().(*window)
 	defer windows.Put(w)
 	w.files = map[uint64]*valueFile{}
+	recent := v.recent
+	// catchUp visits the recent writes up to key, or else all.
+	catchUp := func(key []byte, all bool) (replaced, more bool) {
+		for more = true; more && len(recent) > 0 && (all || bytes.Compare(recent[0].Key, key) <= 0); recent = recent[1:] {
+			replaced, more = bytes.Equal(recent[0].Key, key), recent[0].Kind == DeleteData || visit(recent[0].Key, recent[0].Value)
+		}
+		return replaced, more
+	}
 	for lower, upper := dataBounds(v.space, v.span); lower != nil; {
 		next, err := v.load(w, &pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		if err != nil {
 			return v.db.noteDamage(err)
 		}
 		for _, p := range w.pairs {
-			if !visit(w.bytes[p.key:p.value], w.bytes[p.value:p.end]) {
+			key := w.bytes[p.key:p.value]
+			if replaced, more := catchUp(key, false); !more || (!replaced && !visit(key, w.bytes[p.value:p.end])) {
 				return nil
 			}
 		}
 		lower = next
 	}
+	catchUp(nil, true)
 	return nil
 }
 

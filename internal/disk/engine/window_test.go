@@ -201,3 +201,22 @@ func TestFetchAgreesWithPebble(t *testing.T) {
 	Eventually(t, "a file of values is rewritten", func() bool { return !strings.HasSuffix(db.Shape(), "rewrites 0") })
 	compare("a view of rewritten files", db.View(scatteredHome.Space, Everything), scan())
 }
+
+func TestASnapshotsViewHasTheWritesOfAnOpenLayerAndLeavesItOpen(t *testing.T) {
+	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
+	release := db.HoldCommitter()
+	Write(db, home, "=empty", "a", "ab=between", "b=replaced", "c=overwritten", "c=last", "d")
+	layers := db.Layers()
+	view := db.CachedView(1, Everything)
+	sealed := db.Layers() - layers
+	Write(db, home, "a=later", "b", "c=later", "e=later")
+	release()
+	Must(t, db.CatchUp())
+	Expect(t, "layers sealed", sealed, 0)
+	Expect(t, "view", Collect(t, view.Scan), "=empty ab=between b=replaced c=last")
+	for stop := 1; stop <= 4; stop++ {
+		visits := 0
+		Must(t, view.Scan(func(_, _ []byte) bool { visits++; return visits < stop }))
+		Expect(t, "visits", visits, stop)
+	}
+}

@@ -77,16 +77,24 @@ func (l *link) Read(p []byte) (int, error) {
 	return l.conn.Read(p)
 }
 
-func (l *link) write(k kind, payload ...[]byte) error {
+func (l *link) write(k kind, payload ...[]byte) error { return l.repeat(1, k, payload...) }
+
+// repeat sends a frame so many times, with one system call.
+func (l *link) repeat(times int, k kind, payload ...[]byte) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	l.out = append(l.out[:0], 0, 0, 0, 0, byte(k), 0, 0, 0, 0)
-	for _, part := range payload {
-		l.out = append(l.out, part...)
+	l.out = l.out[:0]
+	for range times {
+		start := len(l.out)
+		l.out = append(l.out, 0, 0, 0, 0, byte(k), 0, 0, 0, 0)
+		for _, part := range payload {
+			l.out = append(l.out, part...)
+		}
+		frame := l.out[start:]
+		binary.BigEndian.PutUint32(frame[5:], uint32(len(frame)-headerBytes))
+		l.outSum = crc32.Update(l.outSum, castagnoli, frame[4:])
+		binary.BigEndian.PutUint32(frame, l.outSum)
 	}
-	binary.BigEndian.PutUint32(l.out[5:], uint32(len(l.out)-headerBytes))
-	l.outSum = crc32.Update(l.outSum, castagnoli, l.out[4:])
-	binary.BigEndian.PutUint32(l.out, l.outSum)
 	if err := l.conn.SetWriteDeadline(time.Now().Add(DiskTimeout)); err != nil {
 		return err
 	}

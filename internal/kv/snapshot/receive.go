@@ -88,7 +88,7 @@ func (m *Manager) receive(from ranges.NodeID, l *link, payload []byte) (err erro
 		return err
 	}
 	defer m.keepAlive(l)()
-	return m.admitAndInstall(l, o)
+	return m.admitAndInstall(l, o, intake)
 }
 
 // keepAlive says "wait" until it is stopped, or nothing has been read for DiskTimeout.
@@ -111,13 +111,18 @@ func (m *Manager) keepAlive(l *link) (stop func()) {
 	}
 }
 
-func (m *Manager) admitAndInstall(l *link, o wire.Offer) error {
+func (m *Manager) admitAndInstall(l *link, o wire.Offer, intake *flow.Intake) (err error) {
 	admitted := false // Only the loop touches it, as Close may end our wait for Admit.
-	defer m.cfg.Do(func(s Store) {
-		if admitted {
-			s.Release(o)
+	defer func() {
+		if err == nil {
+			return
 		}
-	})
+		m.cfg.Do(func(s Store) {
+			if admitted {
+				s.Release(o)
+			}
+		})
+	}()
 	if err := m.ask(func(s Store) error {
 		err := s.Admit(o)
 		admitted = err == nil
@@ -125,7 +130,7 @@ func (m *Manager) admitAndInstall(l *link, o wire.Offer) error {
 	}); err != nil {
 		return err
 	}
-	home, records, err := m.download(l, o)
+	home, records, err := m.download(l, o, intake)
 	if err != nil {
 		return err
 	}
@@ -145,7 +150,7 @@ func (m *Manager) ask(f func(Store) error) error {
 }
 
 // download makes the snapshot durable in a fresh space, or leaves nothing.
-func (m *Manager) download(l *link, o wire.Offer) (engine.Home, []engine.Record, error) {
+func (m *Manager) download(l *link, o wire.Offer, intake *flow.Intake) (engine.Home, []engine.Record, error) {
 	if err := l.write(kindAccept, nil); err != nil {
 		return engine.Home{}, nil, err
 	}
@@ -153,11 +158,19 @@ func (m *Manager) download(l *link, o wire.Offer) (engine.Home, []engine.Record,
 	stage := m.cfg.Engine.Stage(o.Desc.ID)
 	records, err := m.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
 	in.stop()
+	if err == nil {
+		err = stage.Prepare(records)
+	}
+	if err == nil {
+		due := make(chan struct{})
+		m.withFlow(func() { m.flow.Arrived(intake, func() { close(due) }) })
+		_, err = await(m.ctx, due, func() error { return nil })
+	}
 	if err != nil {
 		stage.Abort()
 		return engine.Home{}, nil, err
 	}
-	home, err := stage.Commit(records)
+	home, err := stage.Commit(nil)
 	return home, records, err
 }
 
@@ -188,8 +201,8 @@ type inflow struct {
 	*Manager
 	offer    wire.Offer
 	link     *link
-	credit   chan struct{} // Holds one item for each chunk that may be granted.
-	window   int           // How many chunks that is, with those that are granted and not yet read.
+	credit   chan int // Its items add up to the chunks that may be granted.
+	window   int      // How many chunks that is, with those that are granted and not yet read.
 	granted  atomic.Int64
 	queueing atomic.Int64 // That of the last chunk, or negative before the first.
 	rest     []byte
@@ -200,7 +213,7 @@ type inflow struct {
 }
 
 func (m *Manager) startInflow(l *link, o wire.Offer) *inflow {
-	in := &inflow{Manager: m, offer: o, link: l, credit: make(chan struct{}, flow.WidestWindow)}
+	in := &inflow{Manager: m, offer: o, link: l, credit: make(chan int, flow.WidestWindow)}
 	in.queueing.Store(-1)
 	in.widen(flow.LeastWindow)
 	ctx, cancel := context.WithCancel(m.ctx)
@@ -215,30 +228,36 @@ func (m *Manager) startInflow(l *link, o wire.Offer) *inflow {
 	return in
 }
 
+// widen adds credit for several chunks at a time, since a grant costs both ends about as much as its chunk's bytes do.
 func (in *inflow) widen(window int) {
-	for ; in.window < window; in.window++ {
-		in.credit <- struct{}{}
+	if more := window - in.window; more >= flow.LeastWindow/2 {
+		in.credit <- more
+		in.window = window
 	}
 }
 
 // grant returns how many chunks it has paid for.
 func (in *inflow) grant(ctx context.Context) (paid int) {
-	for {
-		select {
-		case <-in.credit:
-		case <-ctx.Done():
-			return paid
+	for credit := 0; ; {
+		if credit == 0 {
+			select {
+			case credit = <-in.credit:
+			case <-ctx.Done():
+				return paid
+			}
 		}
 		if in.spend(ctx, &in.flow.In, in.offer, func() error { return nil }) != nil {
 			return paid
 		}
-		paid++
-		in.granted.Add(1)
+		chunks := 1
+		in.withFlow(func() { chunks += in.flow.In.Take(in.offer.Priority, credit-1) })
+		paid, credit = paid+chunks, credit-chunks
+		in.granted.Add(int64(chunks))
 		var queueing []byte
 		if d := in.queueing.Load(); d >= 0 {
 			queueing = stamp(d).bytes()
 		}
-		if in.link.write(kindGrant, in.link.now().bytes(), queueing) != nil {
+		if in.link.repeat(chunks, kindGrant, in.link.now().bytes(), queueing) != nil {
 			return paid // The reader will find the connection broken too.
 		}
 	}

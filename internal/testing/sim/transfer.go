@@ -272,6 +272,10 @@ func (t *transfer) fill(pairs []wire.Pair) {
 func (t *transfer) commit() {
 	t.received = true
 	p := t.receiver
+	p.flow.Arrived(t.intake, func() { t.ingest(p) })
+}
+
+func (t *transfer) ingest(p *process) {
 	t.onDisk(p, t.c.around(t.c.profile.sync), func() {
 		home, err := t.stage.Commit(t.records)
 		must(err)

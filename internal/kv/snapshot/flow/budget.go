@@ -61,6 +61,18 @@ func (b *Budget) Claim(priority ranges.Priority, patience time.Duration, met fun
 	return c
 }
 
+// Take returns how many of so many units may be used at once, without passing a claim.
+func (b *Budget) Take(priority ranges.Priority, units int) (taken int) {
+	if priority == ranges.Rescue {
+		b.spent += float64(units)
+		return units
+	}
+	for ; taken < units && len(b.claims) == 0 && b.balance >= 0; taken++ {
+		b.debit(1)
+	}
+	return taken
+}
+
 // Withdraw drops a claim, and reports whether it was still waiting.
 func (b *Budget) Withdraw(c *Claim) bool {
 	i := slices.Index(b.claims, c)

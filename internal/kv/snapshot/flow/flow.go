@@ -8,6 +8,7 @@ package flow
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
@@ -36,7 +37,8 @@ type Control struct {
 	Starts  Budget // Of snapshots that arrive. See Counted.
 
 	receiving Slots
-	reserved  int64 // Bytes of the disk that running snapshots have been promised.
+	arrived   []*Intake // They wait to be committed together.
+	reserved  int64     // Bytes of the disk that running snapshots have been promised.
 
 	controller  pace.Controller
 	windowStart time.Time
@@ -67,11 +69,12 @@ func (c *Control) budgets() [3]*Budget { return [...]*Budget{&c.In, &c.Out, &c.S
 type Intake struct {
 	slot     *Slot
 	reserved int64
+	commit   func() // See Arrived.
 }
 
 // Accept puts an offer in the queue for a slot, or refuses it. It takes the sender's
 // Load too, for the pace. Once granted has been called, the receiver waits for a claim on
-// Starts if Counted says so, and calls Start. An accepted offer must be ended with Finish,
+// Starts if Counted says so, and calls Start, and later Arrived. An accepted offer must be ended with Finish,
 // started or not.
 func (c *Control) Accept(o wire.Offer, load float64, room ranges.Room, granted func()) (*Intake, error) {
 	if o.Bytes > RoomFor(o, room) {
@@ -107,11 +110,38 @@ func (c *Control) Start(in *Intake, o wire.Offer, room ranges.Room) error {
 	return nil
 }
 
+// Arrived says that a snapshot is whole, and has commit called when it should enter the engine. That takes three syncs
+// and holds up the engine's writes, for one snapshot or for many. So small ones that only balance wait for those behind them,
+// until most of the slots wait, or else until the window of the pace ends.
+func (c *Control) Arrived(in *Intake, commit func()) {
+	in.commit, c.arrived = commit, append(c.arrived, in)
+	if in.slot.large || in.slot.priority != ranges.Balance {
+		c.commitArrived()
+	}
+	c.commitIfGathered()
+}
+
+func (c *Control) commitIfGathered() {
+	const gathered = MaxStreams * 3 / 4 // The other slots keep the pace in use meanwhile.
+	if len(c.arrived) >= min(gathered, len(c.receiving.holders)) {
+		c.commitArrived()
+	}
+}
+
+func (c *Control) commitArrived() {
+	for _, in := range c.arrived {
+		in.commit()
+	}
+	c.arrived = nil
+}
+
 // Finish gives back an offer's slot and its disk space.
 func (c *Control) Finish(in *Intake) {
 	c.reserved -= in.reserved
 	in.reserved = 0
 	c.receiving.Release(in.slot)
+	c.arrived = slices.DeleteFunc(c.arrived, func(other *Intake) bool { return other == in })
+	c.commitIfGathered()
 }
 
 // RoomFor returns how many more bytes of the disk the snapshot that o offers may use.
@@ -154,6 +184,7 @@ func (c *Control) EndWindow(now time.Time, w pace.Window, served time.Duration) 
 	c.Starts.endWindow(length)
 	c.controller.Step(w)
 	c.windowStart, c.served = now, served
+	c.commitArrived()
 	c.applyRate()
 }
 

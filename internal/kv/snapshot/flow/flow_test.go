@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 )
 
 func TestQueueIsInOrderOfPriority(t *testing.T) {
@@ -63,4 +64,54 @@ func TestTheWindowCoversARoundTripAtThePace(t *testing.T) {
 			t.Errorf("%.0f bytes for a round trip of %v", inFlight, trip)
 		}
 	}
+}
+
+func TestSmallSnapshotsThatBalanceAreCommittedTogether(t *testing.T) {
+	var c *Control
+	var intakes []*Intake
+	committed := 0
+	accept := func(priority ranges.Priority, bytes int64, offers int) {
+		c, intakes, committed = New(time.Time{}), nil, 0
+		for range offers {
+			in, err := c.Accept(wire.Offer{Desc: ranges.InitialDescriptor(2, 1), Priority: priority, Bytes: bytes}, 0, ranges.Room{Free: 1 << 40}, func() {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			intakes = append(intakes, in)
+		}
+	}
+	arrive := func(some []*Intake) {
+		for _, in := range some {
+			c.Arrived(in, func() { committed++ })
+		}
+	}
+	expect := func(want int, when string) {
+		t.Helper()
+		if committed != want {
+			t.Errorf("%d are committed %s, want %d", committed, when, want)
+		}
+	}
+	accept(ranges.Balance, 0, 20)
+	arrive(intakes[:5])
+	expect(0, "while more will come")
+	arrive(intakes[5:7])
+	expect(6, "once most slots wait")
+	c.EndWindow(time.Time{}.Add(time.Second), pace.Window{}, 0)
+	expect(7, "after the window")
+
+	accept(ranges.Balance, 0, 3)
+	arrive(intakes[:2])
+	c.Finish(intakes[0])
+	c.Finish(intakes[2])
+	expect(1, "once the others have failed")
+
+	accept(ranges.Balance, 0, 1)
+	arrive(intakes)
+	expect(1, "with none behind")
+	accept(ranges.Repair, 0, 20)
+	arrive(intakes[:1])
+	expect(1, "of a repair")
+	accept(ranges.Balance, 2*largeBytes, 20)
+	arrive(intakes[:1])
+	expect(1, "of large ones")
 }
