@@ -41,6 +41,7 @@ type peer struct {
 	refusal   error
 	noRoom    int // Calls of NoRoom.
 	mostAdmit int
+	late      map[ranges.NodeID]time.Duration
 	openViews atomic.Int64
 }
 
@@ -288,6 +289,13 @@ func (p *peer) Release(o wire.Offer) {
 }
 
 func (p *peer) NoRoom(wire.Offer) { p.noRoom++ }
+
+func (p *peer) Lateness(nodes []ranges.NodeID) (worst time.Duration) {
+	for _, node := range nodes {
+		worst = max(worst, p.late[node])
+	}
+	return worst
+}
 
 // holds checks that range id arrived whole.
 func (p *peer) holds(id ranges.RangeID, want pattern) {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -81,10 +82,18 @@ func yieldAfterChunk(priority ranges.Priority) {
 
 // updatePace passes the measurements of each pace.Period to the controller, until Close.
 func (m *Manager) updatePace() {
+	var lateness atomic.Int64 // It is a window old, since the pace must not wait for a busy loop.
 	for clock.Sleep(m.ctx, clock.Aligned(pace.Period)) {
 		window, served := m.cfg.Machine(), m.cfg.Served()
-		window.Delays = m.meter.Take()
-		m.withFlow(func() { m.flow.EndWindow(time.Now(), window, served) })
+		window.Delays, window.Lateness = m.meter.Take(), time.Duration(lateness.Load())
+		var voters []ranges.NodeID
+		m.withFlow(func() {
+			m.flow.EndWindow(time.Now(), window, served)
+			voters = m.flow.Voters()
+		})
+		if len(voters) > 0 || window.Lateness > 0 {
+			m.cfg.Do(func(s Store) { lateness.Store(int64(s.Lateness(voters))) })
+		}
 		m.closeIdle(idleTimeout)
 	}
 }

@@ -54,3 +54,39 @@ func TestACopyIsNotPacedBelowItsRangesWrites(t *testing.T) {
 		})
 	}
 }
+
+// Node 3 neither sends nor receives.
+func TestALateVoterSlowsOnlyBalancingAndNeverStopsIt(t *testing.T) {
+	const usual = 10 * time.Second
+	for name, c := range map[string]struct {
+		priority    ranges.Priority
+		node        ranges.NodeID
+		late, spell time.Duration
+		least, most time.Duration
+	}{
+		"a busy voter":       {ranges.Balance, 3, 20 * time.Millisecond, time.Hour, usual * 9 / 10, usual * 11 / 10},
+		"a late voter":       {ranges.Balance, 3, 50 * time.Millisecond, time.Hour, usual * 17 / 10, 2 * usual},
+		"a lasting overload": {ranges.Balance, 3, time.Second, time.Hour, usual * 7 / 2, 4 * usual},
+		"a passing one":      {ranges.Balance, 3, time.Second, 4 * time.Second, usual + 2*time.Second, usual + 4*time.Second},
+		"another node":       {ranges.Balance, 4, time.Second, time.Hour, usual * 9 / 10, usual * 11 / 10},
+		"a drain":            {ranges.Drain, 3, time.Second, time.Hour, usual * 9 / 10, usual * 11 / 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+				to.serveClients()
+				to.do(func() { to.late = map[ranges.NodeID]time.Duration{c.node: c.late} })
+				defer time.AfterFunc(c.spell, func() { to.do(func() { to.late = nil }) }).Stop()
+				start := time.Now()
+				var sends []*send
+				for id := range ranges.RangeID(380) {
+					o := newOffer(id+2, 1, 2, 0, c.priority)
+					o.Desc.Replicas = append(o.Desc.Replicas, ranges.Replica{ID: o.Desc.NextReplica, Node: 3, Role: ranges.Voter})
+					o.Desc.NextReplica++
+					sends = append(sends, from.start(o, func() engine.View { return megabytes(0) }))
+				}
+				succeeds(t, sends...)
+				between(t, start, c.least, c.most)
+			})
+		})
+	}
+}

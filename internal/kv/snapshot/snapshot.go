@@ -44,6 +44,8 @@ type Store interface {
 	Install(o wire.Offer, home engine.Home, records []engine.Record) error
 	Release(o wire.Offer)
 	NoRoom(o wire.Offer)
+
+	Lateness(nodes []ranges.NodeID) (worst time.Duration)
 }
 
 // Config connects a Manager to the rest of a node.

@@ -33,7 +33,11 @@ func (p *process) startPacing() {
 func (p *process) keepPace() {
 	p.when(pace.Period, func() {
 		p.regulate(func() {
-			p.flow.EndWindow(p.c.wallClock(), pace.Window{Delays: p.meter.Take(), Health: engine.Health{Stalled: p.clogged}}, p.served)
+			w := pace.Window{Delays: p.meter.Take(), Health: engine.Health{Stalled: p.clogged}}
+			if voters := p.flow.Voters(); len(voters) > 0 {
+				w.Lateness = p.store.Lateness(voters)
+			}
+			p.flow.EndWindow(p.c.wallClock(), w, p.served)
 		})
 		p.keepPace()
 	})

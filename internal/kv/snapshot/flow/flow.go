@@ -8,6 +8,7 @@ package flow
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type Control struct {
 	arrived   []*Intake // They wait to be committed together.
 	reserved  int64     // Bytes of the disk that running snapshots have been promised.
 
+	voters map[ranges.NodeID]int // How many of the accepted offers for balance each is a voter of.
+
 	controller  pace.Controller
 	windowStart time.Time
 	served      time.Duration // As of windowStart.
@@ -47,7 +50,7 @@ type Control struct {
 
 // New returns a Control whose first window of the pace begins now.
 func New(now time.Time) *Control {
-	c := &Control{windowStart: now}
+	c := &Control{windowStart: now, voters: map[ranges.NodeID]int{}}
 	c.applyRate()
 	return c
 }
@@ -68,6 +71,7 @@ func (c *Control) budgets() [3]*Budget { return [...]*Budget{&c.In, &c.Out, &c.S
 // An Intake is an offer that has been accepted.
 type Intake struct {
 	slot     *Slot
+	voters   []ranges.NodeID
 	reserved int64
 	commit   func() // See Arrived.
 }
@@ -85,8 +89,18 @@ func (c *Control) Accept(o wire.Offer, load float64, room ranges.Room, granted f
 	}
 	c.controller.Hear(load)
 	c.applyRate()
-	return &Intake{slot: c.receiving.Request(o.Priority, o.Bytes, granted)}, nil
+	in := &Intake{slot: c.receiving.Request(o.Priority, o.Bytes, granted)}
+	for _, r := range o.Desc.Replicas {
+		if o.Priority == ranges.Balance && r.Role != ranges.Learner { // A drain or a repair may be for that very node's sake.
+			in.voters = append(in.voters, r.Node)
+			c.voters[r.Node]++
+		}
+	}
+	return in, nil
 }
+
+// Voters returns the nodes whose lateness belongs in the next pace.Window, in order.
+func (c *Control) Voters() []ranges.NodeID { return slices.Sorted(maps.Keys(c.voters)) }
 
 // Counted reports whether o has to wait for Starts. A repair does not, since a range that lacks a replica
 // matters more than latency. Nor does any offer while an operator has set a rate, and expects to get it.
@@ -138,7 +152,11 @@ func (c *Control) commitArrived() {
 // Finish gives back an offer's slot and its disk space.
 func (c *Control) Finish(in *Intake) {
 	c.reserved -= in.reserved
-	in.reserved = 0
+	for _, node := range in.voters {
+		c.voters[node]--
+	}
+	maps.DeleteFunc(c.voters, func(_ ranges.NodeID, offers int) bool { return offers == 0 })
+	in.reserved, in.voters = 0, nil
 	c.receiving.Release(in.slot)
 	c.arrived = slices.DeleteFunc(c.arrived, func(other *Intake) bool { return other == in })
 	c.commitIfGathered()
