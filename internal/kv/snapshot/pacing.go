@@ -66,16 +66,18 @@ func (m *Manager) PaceOut(ctx context.Context) error { return m.paceOther(ctx, &
 func (m *Manager) PaceIn(ctx context.Context) error { return m.paceOther(ctx, &m.flow.In) }
 
 func (m *Manager) paceOther(ctx context.Context, b *flow.Budget) error {
-	yieldAfterChunk(ranges.Balance)
+	m.yieldAfterChunk(ranges.Balance)
 	return cmp.Or(m.spend(ctx, b, wire.Offer{Priority: ranges.Balance}, func() error { return nil }), ctx.Err())
 }
 
 // yieldAfterChunk lets other threads use this core. Reading or storing a snapshot can keep a core
 // for milliseconds, and the kernel makes a thread that wakes there wait until the time slice ends.
-// That thread usually carries requests. Only moves for balance yield: repairs matter more than
-// latency. See journal/measurements/cost-of-moves.md.
-func yieldAfterChunk(priority ranges.Priority) {
-	if priority == ranges.Balance {
+// That thread usually carries requests. See journal/measurements/cost-of-moves.md.
+func (m *Manager) yieldAfterChunk(priority ranges.Priority) {
+	m.mu.Lock()
+	yields := m.flow.Yields(priority)
+	m.mu.Unlock()
+	if yields {
 		yieldCore()
 	}
 }

@@ -56,7 +56,7 @@ func TestACopyIsNotPacedBelowItsRangesWrites(t *testing.T) {
 }
 
 // Node 3 neither sends nor receives.
-func TestALateVoterSlowsOnlyBalancingAndNeverStopsIt(t *testing.T) {
+func TestALateVoterSlowsOnlyBalancingAndNotForLongInAnOverload(t *testing.T) {
 	const usual = 10 * time.Second
 	for name, c := range map[string]struct {
 		priority    ranges.Priority
@@ -66,7 +66,7 @@ func TestALateVoterSlowsOnlyBalancingAndNeverStopsIt(t *testing.T) {
 	}{
 		"a busy voter":       {ranges.Balance, 3, 20 * time.Millisecond, time.Hour, usual * 9 / 10, usual * 11 / 10},
 		"a late voter":       {ranges.Balance, 3, 50 * time.Millisecond, time.Hour, usual * 17 / 10, 2 * usual},
-		"a lasting overload": {ranges.Balance, 3, time.Second, time.Hour, usual * 7 / 2, 4 * usual},
+		"a lasting overload": {ranges.Balance, 3, time.Second, time.Hour, usual + 6*time.Second, usual + 8*time.Second},
 		"a passing one":      {ranges.Balance, 3, time.Second, 4 * time.Second, usual + 2*time.Second, usual + 4*time.Second},
 		"another node":       {ranges.Balance, 4, time.Second, time.Hour, usual * 9 / 10, usual * 11 / 10},
 		"a drain":            {ranges.Drain, 3, time.Second, time.Hour, usual * 9 / 10, usual * 11 / 10},

@@ -318,6 +318,6 @@ func (in *inflow) take(payload []byte, asked stamp) error {
 	}
 	in.rest = chunk
 	in.counters.bytesReceived.Add(int64(len(chunk)))
-	yieldAfterChunk(in.offer.Priority)
+	in.yieldAfterChunk(in.offer.Priority)
 	return nil
 }

@@ -231,7 +231,7 @@ func (s *sender) Write(p []byte) (written int, err error) {
 		}
 		written += len(chunk)
 		s.counters.bytesSent.Add(int64(len(chunk)))
-		yieldAfterChunk(s.offer.Priority)
+		s.yieldAfterChunk(s.offer.Priority)
 	}
 	return written, nil
 }

@@ -221,6 +221,12 @@ func (c *Control) applyRate() {
 	}
 }
 
+// Yields reports whether a stream should let other threads have its core after each chunk. Repairs matter more than
+// latency. And where threads queue for the cores all the time, a stream that yields moves one chunk in each of their turns.
+func (c *Control) Yields(priority ranges.Priority) bool {
+	return priority == ranges.Balance && c.controller.GivesWay()
+}
+
 // Load returns how busy this node is with clients, to be sent with an offer.
 func (c *Control) Load() float64 { return c.controller.Load() }
 

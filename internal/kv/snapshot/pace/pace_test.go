@@ -255,3 +255,20 @@ func TestThePaceRisesOnlyOnEvidence(t *testing.T) {
 		t.Errorf("%+v", p)
 	}
 }
+
+func TestALackOfCoresIsNotTakenForAQueueAtTheDisk(t *testing.T) {
+	var c Controller
+	run := func(d time.Duration, w Window) {
+		for range d / Period {
+			c.Step(w)
+		}
+	}
+	run(time.Minute, Window{Load: busy, Lag: 100 * time.Millisecond, Delays: Delays{Sync: 16 * time.Millisecond}})
+	if p := c.Pace(); p.Out != Steady || c.GivesWay() {
+		t.Errorf("in a lasting overload: %+v, gives way: %v", p, c.GivesWay())
+	}
+	run(15*time.Second, Window{Load: busy})
+	if !c.GivesWay() {
+		t.Error("moves do not give way once it has ended")
+	}
+}
