@@ -17,6 +17,7 @@ type Load struct {
 // A Client is one connection's place in a Ledger. The zero Client is ready for Open.
 type Client struct {
 	Party   Party
+	Unused  [Kinds]bool // It has sent no such call since it was last Heard, so it is no rival for that pool.
 	members [Kinds]Member
 	waited  waitRecord
 	waiting int // Its calls that wait for room.
@@ -97,6 +98,9 @@ func (l *Ledger[T]) Close() {
 func (l *Ledger[T]) Heard(c *Client) Grants {
 	return l.credit.grants(func(kind Kind, p *Pool) Grant {
 		c.members[kind].Party = c.Party
+		if c.Unused[kind] {
+			return p.grantTo(&c.members[kind])
+		}
 		return p.Heard(&c.members[kind])
 	})
 }

@@ -86,7 +86,7 @@ type Refusal[T any] struct {
 func NewLedger[T any](largeBytes int64) *Ledger[T] {
 	l := &Ledger[T]{largeRoom: max(Cost(largeBytes/bytesPerCost), 1)}
 	l.large.fixed = true
-	l.credit.sizes = [Kinds]Cost{Reads: fullPool / 4, Writes: math.MaxInt32, LargeWrites: min(l.largeRoom, fullPool)}
+	l.credit.sizes = [Kinds]Cost{Reads: fullPool / readShare, Writes: math.MaxInt32, LargeWrites: min(l.largeRoom, fullPool)}
 	l.resize()
 	return l
 }

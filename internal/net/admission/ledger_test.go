@@ -286,3 +286,23 @@ func TestEachCallLeavesTheLedgerOnce(t *testing.T) {
 		t.Errorf("%d calls never left, %d were refused, and %d is still counted", len(books), refused, left)
 	}
 }
+
+func TestLargeWritersAreNoRivalsForTheCreditOfSmallWrites(t *testing.T) {
+	d, large := newDesk(), make([]Client, 1600)
+	for i := range large {
+		d.Open()
+		large[i].Unused[Writes] = true
+	}
+	for range 2 * reviewsPerHeadcount {
+		d.pass(Period)
+		for i := range large {
+			if g := d.Heard(&large[i])[Writes]; g.Portion*Cost(len(large)) > fullPool {
+				t.Fatalf("if they all began to send small writes, each would have %+v", g)
+			}
+		}
+		d.Heard(&d.client)
+	}
+	if g := d.Heard(&d.client)[Writes]; g.Portion != fullPool {
+		t.Errorf("the only client with small writes has %+v", g)
+	}
+}

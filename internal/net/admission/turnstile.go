@@ -61,9 +61,19 @@ func (t *Turnstile[T]) Grant() Grant { return t.gate.grant }
 // TimeoutFactor returns by what factor a client should lengthen its waits before it pings the node, and before it
 // takes the node for silent. A ping needs no credit, so this is what bounds the pings of all clients
 // together: the more of them share the pool, and the smaller that is, the less often each pings.
-func (t *Turnstile[T]) TimeoutFactor() int {
-	return int(min(max(crowdedPortion/max(t.gate.grant.Portion, 1), 1), maxTimeoutFactor))
+func (t *Turnstile[T]) TimeoutFactor() int { return timeoutFactor(t.gate.grant.Portion) }
+
+// ReadersTimeoutFactor is TimeoutFactor for the Turnstile of reads.
+func (t *Turnstile[T]) ReadersTimeoutFactor() int {
+	return timeoutFactor(readShare * t.gate.grant.Portion)
 }
+
+func timeoutFactor(portion Cost) int {
+	return int(min(max(crowdedPortion/max(portion, 1), 1), maxTimeoutFactor))
+}
+
+// Used reports whether calls are in flight, or many have been of late.
+func (t *Turnstile[T]) Used() bool { return len(t.gate.lanes) > 0 }
 
 // Advance tells the Turnstile the time. Call it before a batch of answers, and before Expire.
 func (t *Turnstile[T]) Advance(now clock.Time) { t.gate.advance(now) }

@@ -128,7 +128,7 @@ func (c *servedConn) enter(calls []Call) {
 	var now clock.Time
 	for i := range calls {
 		call := &calls[i]
-		c.used[call.entry.Kind] = true
+		c.place.Unused[call.entry.Kind] = false
 		if !call.Request.Op.Remembered() { // The later parts of a transaction have the room of its Commit, and must never wait for more.
 			continue
 		}
@@ -255,13 +255,14 @@ func (c *servedConn) renewGrants(now clock.Time) {
 	grants := ledger.Heard(&c.place)
 	c.port.unlock(false)
 	c.tell(grants)
-	c.grantsEnd, c.promptReads, c.used = now.Add(admission.Period), 0, [admission.Kinds]bool{}
+	c.grantsEnd, c.promptReads = now.Add(admission.Period), 0
+	c.place.Unused = [...]bool{admission.Reads: true, admission.Writes: c.knowsKinds, admission.LargeWrites: true}
 }
 
 func (c *servedConn) tell(grants admission.Grants) {
 	if !c.knowsKinds { // It has one credit for all its calls, which must suit each kind that it sends.
 		for kind, g := range grants {
-			if all := &grants[admission.Writes]; c.used[kind] && g.Congested && g.Portion < all.Portion {
+			if all := &grants[admission.Writes]; !c.place.Unused[kind] && g.Congested && g.Portion < all.Portion {
 				*all = g
 			}
 		}

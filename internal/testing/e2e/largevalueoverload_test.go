@@ -144,9 +144,6 @@ func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
 //gate:disk
 func TestLargeWritersLeaveEveryRangeToALightClient(t *testing.T) {
 	needsCores(t, 4)
-	if knownbug.ExpectOnAnyMachine(t, "large-writers-starve-a-light-client", "took no small write for", 2*time.Minute) {
-		return
-	}
 	const buckets, length = 24, 9 * time.Second
 	c := cluster{localtest.Start(t, localcluster.Options{Flags: []string{"--memory", "512MiB"}}), t}
 	c.run("set", "split-by-load", "false")
