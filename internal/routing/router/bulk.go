@@ -1,8 +1,6 @@
 package router
 
 import (
-	"sync/atomic"
-
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
@@ -30,46 +28,31 @@ func (s *rangeState) bulky(req *wire.Request) bool {
 func (s *rangeState) answerBytes(req *wire.Request) int {
 	switch {
 	case req.Op == wire.Get:
-		return int(s.getRowBytes.Load())
+		return s.getRows.Usual(0)
 	case req.Op == wire.Scan && req.Limit > 0:
-		return int(min(int64(req.Limit)*max(s.scanRowBytes.Load(), leastRowBytes), wire.ScanPageBytes))
+		return int(min(int64(req.Limit)*int64(max(s.scanRows.Usual(0), leastRowBytes)), wire.ScanPageBytes))
 	case req.Op == wire.Scan:
 		return wire.ScanPageBytes
 	}
 	return 0
 }
 
-// weigh learns from an answer. It may lose an update to a race, which a guess can afford.
+// weigh learns from an answer.
 func (s *rangeState) weigh(resp *wire.Response) {
-	row, average := len(resp.Value), &s.getRowBytes
 	if len(resp.Pairs) > 0 {
-		row, average = len(resp.Pairs[0].Key)+len(resp.Pairs[0].Value), &s.scanRowBytes
-	}
-	if row > 0 {
-		old := average.Load()
-		average.Store(old + (int64(row)-old)/16)
+		s.scanRows.See(len(resp.Pairs[0].Key) + len(resp.Pairs[0].Value))
+	} else if len(resp.Value) > 0 {
+		s.getRows.See(len(resp.Value))
 	}
 }
 
-// oldValues guesses how long a value a write with Options.Room will return. It expects the longest until
+// oldValueBytes guesses how long a value req will return, if it is a write with Options.Room. It expects the longest until
 // answers show otherwise: unlike a read, such a write ends as unknown if it is let into too long a queue.
-type oldValues struct {
-	spared atomic.Int64 // How much less than wire.MaxValueBytes is expected.
-}
-
-// expected returns the guess for req, or zero if that is no such write.
-func (o *oldValues) expected(req *wire.Request) int {
+func (r *Router) oldValueBytes(req *wire.Request) int {
 	if req.Options.Room == 0 {
 		return 0
 	}
-	return wire.MaxValueBytes - int(o.spared.Load())
-}
-
-// weigh learns from the answer to such a write. It too may lose an update to a race.
-func (o *oldValues) weigh(resp *wire.Response) {
-	if resp.Code.Final() || resp.Code == wire.TooLong {
-		o.spared.Store(wire.MaxValueBytes - max(int64(len(resp.Value)), (wire.MaxValueBytes-o.spared.Load())*3/4))
-	}
+	return r.oldValues.Most(wire.MaxValueBytes)
 }
 
 // forBulk returns n's second connection if that is fit for use, and otherwise usual.

@@ -54,7 +54,7 @@ func TestWritesThatReturnOldValuesPayForThem(t *testing.T) {
 	}
 	close(proceed)
 	ended.Wait()
-	if bytes := r.oldValues.expected(&getDel); bytes >= bulkBytes {
+	if bytes := r.oldValueBytes(&getDel); bytes >= bulkBytes {
 		t.Errorf("after a hundred short answers, one of %d bytes is expected", bytes)
 	}
 }

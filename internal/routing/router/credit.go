@@ -20,7 +20,7 @@ type creditWait struct {
 
 // claim estimates the work that the call's request makes. The call must have a home.
 func (c *call) claim() admission.Claim {
-	answer := c.home.answerBytes(&c.req) + c.router.oldValues.expected(&c.req)
+	answer := c.home.answerBytes(&c.req) + c.router.oldValueBytes(&c.req)
 	if c.req.Op == wire.Get && c.chained != nil {
 		answer = max(answer, int(c.chained.answerBytes))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/sizes"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
@@ -48,10 +49,10 @@ type rangeState struct {
 
 	// These are moving averages of the rows that reads have brought. They are kept apart because
 	// gets favor popular keys, which say nothing of the rows that a scan meets.
-	getRowBytes, scanRowBytes atomic.Int64
-	replaced                  atomic.Bool // A recovery has given its keys to new ranges, so it will never answer again.
-	unavailable               atomic.Bool // A replica has said so, and there has been neither news nor a final answer since.
-	found                     atomic.Bool // See table.makeRoom.
+	getRows, scanRows sizes.Guess
+	replaced          atomic.Bool // A recovery has given its keys to new ranges, so it will never answer again.
+	unavailable       atomic.Bool // A replica has said so, and there has been neither news nor a final answer since.
+	found             atomic.Bool // See table.makeRoom.
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
 

@@ -121,7 +121,7 @@ func (p *pipeline) startReading(c *command, valueBytes int) {
 	read.MakeRoom = func(total, latest int) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.observe(latest)
+		p.values.See(latest)
 		if !p.makeRoom(c, max(total-c.replySize, 0)) {
 			return errUnwanted
 		}

@@ -80,7 +80,7 @@ func (p *pipeline) startPage(c *command, from []byte) {
 			p.startPage(c, r.Resume)
 			return
 		}
-		p.observe(c.replySize)
+		p.values.See(c.replySize)
 		if c.failed != "" {
 			s.pages = nil
 		}

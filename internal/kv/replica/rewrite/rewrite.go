@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/sizes"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
@@ -51,7 +52,7 @@ type Ledger struct {
 
 	entries   []rewriteEntry // Unapplied, and with some weight.
 	unapplied weight
-	spared    int64 // How much less than wire.MaxValueBytes the latest rewrites have met.
+	met       sizes.Guess // The longest value of each batch of rewrites.
 }
 
 type rewriteEntry struct {
@@ -115,7 +116,7 @@ func (w *Ledger) AddTo(d *Draft, req *wire.Request) {
 
 // expectedBytes returns how long key's value is thought to be when d applies.
 func (w *Ledger) expectedBytes(d *Draft, key []byte) int64 {
-	cold := wire.MaxValueBytes - w.spared
+	cold := int64(max(w.met.Most(wire.MaxValueBytes), leastColdBytes))
 	length, known := w.cache.Length(key)
 	if !known {
 		return cold
@@ -159,6 +160,5 @@ func (w *Ledger) Applied(longest int) {
 		return
 	}
 	w.node.Add(w.unapplied.bytes - before)
-	expected := max((wire.MaxValueBytes-w.spared)*3/4, leastColdBytes, int64(longest))
-	w.spared = max(wire.MaxValueBytes-expected, 0)
+	w.met.See(longest)
 }
