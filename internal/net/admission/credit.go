@@ -10,17 +10,20 @@ import (
 
 // A Load is what a Ledger cannot tell from its own calls.
 type Load struct {
-	Distance time.Duration // See LateAfter.
-	Lag      time.Duration // How long work waits for the node's loops.
+	Distance  time.Duration // See LateAfter.
+	Lag       time.Duration // How long work waits for the node's loops.
+	BusyLoops float64       // How many of those are in a round, on average.
+	Cores     int
 }
 
 // A Client is one connection's place in a Ledger. The zero Client is ready for Open.
 type Client struct {
-	Party   Party
-	Unused  [Kinds]bool // It has sent no such call since it was last Heard, so it is no rival for that pool.
-	members [Kinds]Member
-	waited  waitRecord
-	waiting int // Its calls that wait for room.
+	Party     Party
+	Unused    [Kinds]bool // It has sent no such call since it was last Heard, so it is no rival for that pool.
+	members   [Kinds]Member
+	readUntil clock.Time // Its own part of the time for reads is used up until this.
+	waited    waitRecord
+	waiting   int // Its calls that wait for room.
 }
 
 // Backlogged reports whether so many of c's calls wait that no more should be read. Its credit allows far fewer.

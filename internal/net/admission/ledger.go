@@ -33,6 +33,7 @@ type Ledger[T any] struct {
 	now       clock.Time
 	credit    credit
 	sessions  sessionTurns
+	reads     readTurns
 	largeRoom Cost
 
 	small, large gate[held[T]]
@@ -104,7 +105,9 @@ func (l *Ledger[T]) Advance(now clock.Time, load func() Load) {
 	l.small.advance(now)
 	l.large.advance(now)
 	if now >= l.credit.periodEnds {
-		l.credit.review(now, load())
+		load := load()
+		l.credit.review(now, load)
+		l.reads.review(l.credit.pools[Writes].withheld > 0, load)
 		l.resize()
 	}
 }

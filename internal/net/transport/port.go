@@ -39,6 +39,7 @@ type port struct {
 	started  time.Time
 	locates  atomic.Int32 // Of all connections, those that run on goroutines of their own.
 	promises quota.Promises
+	paces    atomic.Bool // The ledger's PacesReads, so that reads need no lock.
 	leads    leadsCache
 	wake     wake.Signal
 
@@ -65,6 +66,9 @@ func (p *port) lock() *admission.Ledger[[]Call] {
 	now := p.now()
 	p.mu.Lock()
 	p.ledger.Advance(now, p.Load)
+	if paces := p.ledger.PacesReads(); paces != p.paces.Load() {
+		p.paces.Store(paces)
+	}
 	return p.ledger
 }
 
@@ -123,12 +127,14 @@ func (p *port) serveDue() (more bool) {
 
 // enter puts the writes among calls before the ledger, and serves all that may start.
 func (c *servedConn) enter(calls []Call) {
+	if c.port.paces.Load() {
+		calls = c.readInTurn(calls)
+	}
 	var verdicts [maxBatchCalls]admission.Verdict
 	var ledger *admission.Ledger[[]Call]
 	var now clock.Time
 	for i := range calls {
 		call := &calls[i]
-		c.place.Unused[call.entry.Kind] = false
 		if !call.Request.Op.Remembered() { // The later parts of a transaction have the room of its Commit, and must never wait for more.
 			continue
 		}

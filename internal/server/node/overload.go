@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -61,7 +62,10 @@ func (o *overload) warning(credit [admission.Kinds]float64, now time.Duration) s
 func (h *storeHost) room() transport.Room {
 	return transport.Room{
 		LargeBytes: h.budget.largeCalls(), Sessions: h.store.SessionGap,
-		Load: func() admission.Load { return admission.Load{Distance: h.store.Distance(), Lag: h.loop.Strain().Lag} },
+		Load: func() admission.Load {
+			strain := h.loop.Strain()
+			return admission.Load{Distance: h.store.Distance(), Lag: strain.Lag, BusyLoops: strain.Busy * float64(len(h.loop.turns)), Cores: cores.Usable()}
+		},
 		Refused: func(why wire.Shortage) {
 			h.meter.countUnserved(wire.Overloaded)
 			h.meter.overload.note(why, sinceStart())

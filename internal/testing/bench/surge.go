@@ -16,6 +16,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/bench/redisload"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
 const (
@@ -49,7 +50,7 @@ type Phase struct {
 	Attempts tally.Window `json:"attempts"`
 
 	// These are set for a phase that is beyond the peak.
-	Kept          float64 `json:"kept,omitempty"` // Answers ÷ the peak for that kind of client.
+	Kept          float64 `json:"kept,omitempty"` // Answers ÷ the peak for that kind of client: of writes or of reads, whichever is less.
 	AnsweredP99Ms float64 `json:"answered_p99_ms,omitempty"`
 
 	from, to int64 // Unix times.
@@ -57,12 +58,21 @@ type Phase struct {
 
 func (p Phase) served() float64 { return p.WritesPerS + p.ReadsPerS }
 
+// servedInMix returns the highest rate of mix of which both the writes and the reads were served.
+// Reads are cheap, so in a plain sum more of those would make up for any loss of writes.
+func (p Phase) servedInMix(mix workload.Rates) float64 {
+	if mix.Writes == 0 || mix.Reads == 0 {
+		return p.served()
+	}
+	return math.Round(mix.Total() * min(p.WritesPerS/mix.Writes, p.ReadsPerS/mix.Reads))
+}
+
 // A surgeRun is the state of one run of surge.
 type surgeRun struct {
 	*rig
 	report  *Report
 	cores   *coreDivision
-	peak    Phase
+	peak    float64 // Requests a second.
 	calm    *Phase
 	reliefs []relief
 }
@@ -147,19 +157,20 @@ func (s *surgeRun) findOwnPeak(ctx context.Context) error {
 
 // findPeak finds the step in which the most was served, and then what latency is normal.
 func (s *surgeRun) findPeak(ctx context.Context, rate float64, figure string) error {
-	for s.peak = (Phase{}); ; rate *= climb {
+	for s.peak = 0; ; rate *= climb {
 		step, err := s.offer(ctx, "climbing", rate, load.Callers{Attempts: 1}, stepTime)
 		if err != nil {
 			return err
 		}
-		behind := step.served() < keepingUp*rate
-		if behind && s.peak.served() == 0 {
+		served := step.servedInMix(s.spec.Rates)
+		behind := served < keepingUp*rate
+		if behind && s.peak == 0 {
 			return errors.New("the first step was already too much; start lower, with --writes, --hot and --reads")
 		}
-		if step.served() > s.peak.served() {
-			s.peak = *step
+		if served > s.peak {
+			s.peak = served
 		} else if behind {
-			s.report.Figures[figure] = s.peak.served()
+			s.report.Figures[figure] = s.peak
 			return s.rest(ctx)
 		}
 	}
@@ -243,7 +254,7 @@ func (s *surgeRun) join(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	phase.OfferedPerS, phase.Kept = math.Round(mildSurge*s.peak.served()), tally.Round(phase.served()/s.peak.served())
+	phase.OfferedPerS, phase.Kept = math.Round(mildSurge*s.peak), tally.Round(phase.servedInMix(s.spec.Rates)/s.peak)
 	s.report.setChange(change)
 	_, err = s.offer(ctx, "1.6 times, grown", phase.OfferedPerS, load.Callers{Attempts: surgeAttempts}, stepTime)
 	return err
@@ -252,9 +263,9 @@ func (s *surgeRun) join(ctx context.Context) error {
 // offerSurge offers a multiple of the peak, from callers who retry at once. There are as
 // many callers as a second of the severe surge has requests.
 func (s *surgeRun) offerSurge(ctx context.Context, name string, times float64, length time.Duration) error {
-	callers := load.Callers{Attempts: surgeAttempts, Count: int64(severeSurge * s.peak.served())}
-	phase, err := s.offer(ctx, name, times*s.peak.served(), callers, length)
-	phase.Kept = tally.Round(phase.served() / s.peak.served())
+	callers := load.Callers{Attempts: surgeAttempts, Count: int64(severeSurge * s.peak)}
+	phase, err := s.offer(ctx, name, times*s.peak, callers, length)
+	phase.Kept = tally.Round(phase.servedInMix(s.spec.Rates) / s.peak)
 	return err
 }
 
@@ -283,9 +294,9 @@ func (s *surgeRun) offerConnections(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		best = max(best, phase.served())
+		best = max(best, phase.servedInMix(s.spec.Rates))
 		if stride == 1 {
-			phase.Kept = tally.Round(phase.served() / best)
+			phase.Kept = tally.Round(phase.servedInMix(s.spec.Rates) / best)
 		}
 	}
 	return nil
@@ -293,12 +304,12 @@ func (s *surgeRun) offerConnections(ctx context.Context) error {
 
 func (s *surgeRun) relieve(ctx context.Context) error {
 	phase, err := s.offerHalf(ctx, "half again", 2*stepTime)
-	s.reliefs = append(s.reliefs, relief{phase, s.calm, s.peak.served()})
+	s.reliefs = append(s.reliefs, relief{phase, s.calm, s.peak})
 	return err
 }
 
 func (s *surgeRun) offerHalf(ctx context.Context, name string, length time.Duration) (*Phase, error) {
-	return s.offer(ctx, name, s.peak.served()/2, load.Callers{Attempts: surgeAttempts}, length)
+	return s.offer(ctx, name, s.peak/2, load.Callers{Attempts: surgeAttempts}, length)
 }
 
 // offer runs one phase of the open loop.
