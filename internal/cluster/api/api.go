@@ -34,6 +34,8 @@ type Cluster interface {
 	// Events returns recent history, oldest first.
 	Events(ctx context.Context, q EventQuery) ([]Event, error)
 	Moves(ctx context.Context) (Moves, error)
+	// Top asks every node for its busiest keys and credentials, which takes a second.
+	Top(ctx context.Context) (Top, error)
 	Settings(ctx context.Context) ([]Setting, error)
 
 	// Split returns when a range starts at each of the keys, which may come in

@@ -37,6 +37,7 @@ func Handler(c Cluster) http.Handler {
 	serveGet(mux, "status", withoutQuery(c.Status))
 	serveGet(mux, "timeline", withoutQuery(c.Timeline))
 	serveGet(mux, "moves", withoutQuery(c.Moves))
+	serveGet(mux, "top", withoutQuery(c.Top))
 	serveGet(mux, "settings", withoutQuery(c.Settings))
 	serveGet(mux, "upgrade", withoutQuery(c.Upgrade))
 	serveGet(mux, "ranges", func(ctx context.Context, q query) ([]Range, error) {

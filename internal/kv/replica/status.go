@@ -8,13 +8,17 @@ type Status struct {
 	Desc            *ranges.Descriptor
 	Term            ranges.Term
 	Commit, Applied ranges.Index
-	Hold            ranges.Index // Entries after this are kept for other replicas.
-	InDoubt         bool         // Its disk may be an old one, and it has yet to catch up.
+	Hold            ranges.Index       // Entries after this are kept for other replicas.
+	InDoubt         bool               // Its disk may be an old one, and it has yet to catch up.
+	Busiest         map[string]float64 // Requests a second by key, as far as a leader has sampled them.
 }
 
 // Status returns the replica's status, and changes nothing.
 func (r *Replica) Status() Status {
-	return Status{ID: r.Self, Desc: r.State.Desc, Term: r.Term, Commit: r.Commit, Applied: r.State.Applied, Hold: r.hold, InDoubt: r.doubt.Active()}
+	return Status{
+		ID: r.Self, Desc: r.State.Desc, Term: r.Term, Commit: r.Commit, Applied: r.State.Applied, Hold: r.hold, InDoubt: r.doubt.Active(),
+		Busiest: r.reader.traffic.Busiest(),
+	}
 }
 
 // Behind reports whether the replica has no leader, or has yet to apply what that has said to have committed.

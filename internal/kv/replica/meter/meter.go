@@ -4,6 +4,7 @@ package meter
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -141,7 +142,11 @@ func (m *Meter) Report(bytes int64) bool {
 type Traffic struct {
 	reads  atomic.Int64
 	sample atomic.Pointer[sample] // Nil unless the range is busy.
+	last   atomic.Pointer[sample] // That of the period before.
 }
+
+// sampledPerS is the least rate at which a range's keys are sampled.
+const sampledPerS = loadsplit.SampleKeys
 
 // A sample is keys from all through one period.
 type sample struct {
@@ -149,11 +154,21 @@ type sample struct {
 	seen  atomic.Int64
 	mu    sync.Mutex
 	keys  []string
+	perS  float64 // Of all requests, once the period has ended.
+}
+
+// draws reports whether the next request goes into the sample. One of each run does, at a place that
+// varies: a fixed one would see only one key of a client that goes round a few.
+func (s *sample) draws() bool {
+	const golden = 0x9e3779b97f4a7c15
+	n, every := uint64(s.seen.Add(1)), uint64(s.every)
+	place, _ := bits.Mul64(n/every*golden, every)
+	return n%every == place
 }
 
 // Offer takes the key of a request, which may go into the sample.
 func (t *Traffic) Offer(key []byte) {
-	if s := t.sample.Load(); s != nil && s.seen.Add(1)%s.every == 0 {
+	if s := t.sample.Load(); s != nil && s.draws() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if len(s.keys) < 2*loadsplit.SampleKeys {
@@ -165,17 +180,45 @@ func (t *Traffic) Offer(key []byte) {
 
 // Resample starts a sample for a period with perS requests a second. It returns the keys of the last sample, if there was one.
 func (t *Traffic) Resample(perS float64) (keys []string, sampled bool) {
-	s := t.sample.Swap(&sample{every: int64(perS * Period.Seconds() / loadsplit.SampleKeys)})
+	var next *sample
+	if perS >= sampledPerS {
+		next = &sample{every: int64(perS * Period.Seconds() / loadsplit.SampleKeys)}
+	}
+	s := t.sample.Swap(next)
+	defer t.last.Store(s)
 	if s == nil {
 		return nil, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.perS = perS
 	return slices.Clone(s.keys), true // A reader may still be about to add one.
 }
 
-// StopSampling drops the sample.
-func (t *Traffic) StopSampling() { t.sample.Store(nil) }
+// Busiest estimates the requests a second of each key that stands out in the last period's sample.
+func (t *Traffic) Busiest() map[string]float64 {
+	const leastSeen = 4 // Any key may be drawn a few times.
+	s := t.last.Load()
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seen, rates := map[string]int{}, map[string]float64{}
+	for _, key := range s.keys {
+		seen[key]++
+		if seen[key] >= leastSeen {
+			rates[key] = s.perS * float64(seen[key]) / float64(len(s.keys))
+		}
+	}
+	return rates
+}
+
+// StopSampling drops the samples.
+func (t *Traffic) StopSampling() {
+	t.sample.Store(nil)
+	t.last.Store(nil)
+}
 
 // CountRead takes a read, and reports whether it is the first of its period.
 func (t *Traffic) CountRead(key []byte) (first bool) {

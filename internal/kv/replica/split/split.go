@@ -139,15 +139,14 @@ func (s *Splitter) splitsItself() bool {
 // A range that stays this busy splits, if a key can be found that divides its traffic.
 const busyPerS = 2500
 
-// WatchLoad follows a period with perS requests a second. It samples the keys of a busy range, and reports
-// whether it has taken on a split that divides its traffic. If it cannot now, it does after the next trial.
+// WatchLoad follows a period with perS requests a second. It reports whether it has taken on
+// a split that divides the traffic of a busy range. If it cannot now, it does after the next trial.
 func (s *Splitter) WatchLoad(perS float64, traffic *meter.Traffic) (splits bool) {
+	keys, sampled := traffic.Resample(perS)
 	if perS < busyPerS || !s.Settings.SplitByLoad || !s.splitsItself() {
 		s.byLoad = loadsplit.Finder{}
-		traffic.StopSampling()
 		return false
 	}
-	keys, sampled := traffic.Resample(perS)
 	if !sampled {
 		return false
 	}

@@ -49,6 +49,14 @@ function showHeat(fresh) {
   }
 }
 
+function showTop({keys, credentials, unheard}) {
+  const show = (id, headings, rows, none) => $(id).replaceChildren(rows.length ? table(['Requests/s.number', ...headings], rows) : el('p.muted', none));
+  const whole = key => Object.assign(el('code', keyText(key)), {title: JSON.stringify(key)});
+  show('top-keys', ['Range', 'Leader', 'Key.wide'], keys.map(k => [count(k.requests_per_s), 'r' + k.range, nodeName(k.leader), whole(k.key)]), 'No key stands out.');
+  show('top-credentials', ['Credential.wide'], credentials.map(c => [count(c.requests_per_s), c.name]), 'No client is sending requests.');
+  $('top-unheard').textContent = unheard ? `without ${plural(unheard.length, 'node')} that did not answer` : '';
+}
+
 function eventTable(events) {
   const subject = e => e.to ? `r${e.range} ${e.from ? nodeName(e.from) : ''} → ${nodeName(e.to)}` : e.range ? `r${e.range}` : nodeName(e.node);
   if (!events?.length) return el('p.muted', 'Nothing has happened lately.');

@@ -21,6 +21,7 @@ const feeds = {
   moves: {path: 'moves', everyMs: 2000, show: showMoves},
   timeline: {path: 'timeline', everyMs: 2000, show: showTimeline},
   events: {path: 'events?limit=40', everyMs: 3000, show: events => $('events').replaceChildren(eventTable(events))},
+  top: {path: 'top', everyMs: 5000, show: showTop},
   heat: {path: 'heat?bands=300', everyMs: 3000, show: showHeat},
   unavailable: {path: `ranges?unavailable=true&limit=${shownUnavailable}`, everyMs: 1000, show: showUnavailable, idle: () => !feeds.status.data?.unavailable},
 };
@@ -57,12 +58,13 @@ function showAge() {
     showVerdict([{tone: 'warn', headline, detail}]);
   } else if (status) {
     const load = status.moves.paused ? 'Balancing and drains are paused.' : status.even ? 'Load is even.' : 'Load is evening out.';
-    showVerdict(troubles(status, isOld(feeds.moves) ? [] : feeds.moves.data?.blocked ?? []), `Every range has a leader and three voters that keep up. ${load}`);
+    showVerdict(troubles(status, isOld(feeds.moves) ? [] : feeds.moves.data?.blocked ?? []), `Every range has a leader and all its voters keep up. ${load}`);
   }
 }
 
 function showStatus(status) {
   feeds.heat.everyMs = 3000 + status.ranges / 5;
+  feeds.top.everyMs = 5000 + 100 * status.nodes.length; // It asks each of them.
   feeds.unavailable.everyMs = 1000 + status.ranges / 10;
   const upgrading = status.nodes.some(n => n.state !== 'removed' && n.version !== status.version);
   $('cluster').textContent = `cluster ${status.cluster}, version ${status.version}${upgrading ? ' (an upgrade is unfinished)' : ''}, ${status.planner ? 'planned by ' + nodeName(status.planner) : 'no planner within reach'}`;
