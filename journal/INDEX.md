@@ -107,6 +107,7 @@ Written by `go run ./tools/journal`.
 - [The cost of being awake](decisions/staying-awake.md)
 - [A steady path around the Raft library](decisions/steady-path.md)
 - [What a write costs the event loop](decisions/thin-path.md)
+- [Naming a hot key](decisions/top.md)
 - [One conditional transaction, coordinated by its first key's leader](decisions/transactions.md)
 - [The status shows what was counted, and what has arrived](decisions/true-figures.md)
 - [Shares follow room](decisions/unequal-disks.md)
