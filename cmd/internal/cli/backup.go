@@ -24,23 +24,30 @@ same shared directory on every node, and for s3://BUCKET/PREFIX each node needs
 credentials in its own environment, such as AWS_ACCESS_KEY_ID.`
 
 func backupCommand() *cobra.Command {
+	var perKey bool
 	cmd := &cobra.Command{
 		Use:   "backup --to URL",
 		Short: "Copy all keys to a shared directory or to S3, while the cluster serves",
 		Long: `Copy all keys to a shared directory or to S3, while the cluster serves.
 
-Each key gets a value that it held at some moment during the backup. The backup
-is not one instant across keys. It is paced like moves: see move-rate in "drover set".
+The backup has all keys as of one instant, so a restore tears no transaction. Writes
+pause for a few milliseconds at that instant. If a node restarts before it has written
+its share, the backup starts again. It is paced like moves: see move-rate in "drover set".
 
 ` + backupPlaces,
 		Example: "  drover backup --to file:///mnt/backups/$(date +%F)\n  drover backup --to s3://my-bucket/drover/$(date +%F)",
 	}
+	cmd.Flags().BoolVar(&perKey, "per-key", false, "read each key at a moment of its own: no restart starts the backup again, but a restore may tear transactions")
 	return jobCommand(cmd, TargetFlags(cmd), "to", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
-		m, err := job.Backup(ctx, cfg)
+		m, err := job.Backup(ctx, cfg, perKey)
 		if err != nil {
 			return archive.Summary{}, "", err
 		}
-		return m.Summary, fmt.Sprintf("Backed up %s to %s", contents(m), cfg.URL), nil
+		outcome := fmt.Sprintf("Backed up %s to %s", contents(m), cfg.URL)
+		if m.Instant.IsZero() && !perKey {
+			outcome = "Until `drover upgrade finish`, a backup is not one instant: each key was read at a moment of its own.\n" + outcome
+		}
+		return m.Summary, outcome, nil
 	})
 }
 
@@ -68,7 +75,7 @@ Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
 			if err != nil {
 				return archive.Summary{}, "", err
 			}
-			return m.Summary, fmt.Sprintf("The backup of %s is sound. Checked %s", m.Began.Format(time.RFC3339), contents(m)), nil
+			return m.Summary, caveat(m) + fmt.Sprintf("The backup of %s is sound. Checked %s", m.Began.Format(time.RFC3339), contents(m)), nil
 		}
 		r, err := job.Restore(ctx, cfg)
 		if err != nil {
@@ -81,7 +88,7 @@ Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
 		if r.Skipped > 0 {
 			outcome = fmt.Sprintf("Resumed after %d of %d parts. %s", r.Skipped, len(r.Parts), outcome)
 		}
-		return r.Summary, outcome, nil
+		return r.Summary, caveat(r.Manifest) + outcome, nil
 	})
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read and check the backup; any cluster can do that")
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "give up an unfinished restore, and let clients use the keys that it has loaded")
@@ -123,6 +130,14 @@ func dismissRestore(ctx context.Context, t *Target) error {
 	}
 	fmt.Println("No restore is unfinished, and clients are served. Keys that were loaded have stayed.")
 	return nil
+}
+
+// caveat returns a line about a backup that is not one instant.
+func caveat(m *archive.Manifest) string {
+	if m.Instant.IsZero() {
+		return "This backup is not one instant: each key was read at a moment of its own.\n"
+	}
+	return ""
 }
 
 func contents(m *archive.Manifest) string {

@@ -57,6 +57,7 @@ type Summary struct {
 	Cluster string    `json:"cluster"`
 	Began   time.Time `json:"began"`
 	Ended   time.Time `json:"ended"`
+	Instant time.Time `json:"instant,omitzero"` // When all keys held these values together. It is zero if they may never have.
 	Counts
 }
 

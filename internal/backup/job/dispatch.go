@@ -39,7 +39,8 @@ type task[T any] struct {
 	node  ranges.NodeID // Who should do it, or anyNode.
 	bytes int64         // An estimate.
 
-	needs []archive.Span // Keys without whose ranges it cannot be done.
+	pinned bool           // No other node can do it.
+	needs  []archive.Span // Keys without whose ranges it cannot be done.
 
 	failure      error // Set by whoever returns the task after a failed attempt.
 	failures     int
@@ -122,8 +123,10 @@ func (d *dispatcher[T]) enqueue(tasks []task[T]) {
 
 // release lets any node take the tasks of one that cannot do them.
 func (d *dispatcher[T]) release(node ranges.NodeID) {
-	d.queues[anyNode] = append(d.queues[anyNode], d.queues[node]...)
-	delete(d.queues, node)
+	if queue := d.queues[node]; len(queue) == 0 || !queue[0].pinned { // All of a job's tasks are, or none.
+		d.queues[anyNode] = append(d.queues[anyNode], queue...)
+		delete(d.queues, node)
+	}
 }
 
 // assign starts calls until every node that can work is busy. Each node gets one before any gets a second.
@@ -179,7 +182,7 @@ func (d *dispatcher[T]) run(ctx context.Context, node rpc.Peer, batch []task[T])
 // conclude takes the outcome of a call, and returns an error if the job must end.
 func (d *dispatcher[T]) conclude(o outcome[T]) error {
 	d.running[o.node]--
-	excused := o.err != nil && d.failsAlone(o.node, o.began)
+	excused := o.err != nil && !o.batch[0].pinned && d.failsAlone(o.node, o.began)
 	delete(d.retrying, o.node)
 	if o.err == nil {
 		delete(d.resting, o.node)
@@ -190,7 +193,10 @@ func (d *dispatcher[T]) conclude(o outcome[T]) error {
 		d.release(o.node)
 		o.remaining = o.batch
 		for i := range o.remaining {
-			o.remaining[i].node, o.remaining[i].failure = anyNode, o.err
+			o.remaining[i].failure = o.err
+			if !o.remaining[i].pinned {
+				o.remaining[i].node = anyNode
+			}
 		}
 	}
 	d.left += len(o.remaining) - len(o.batch)

@@ -33,6 +33,7 @@ type WriteRequest struct {
 	URL    string
 	Backup archive.ID
 	Spans  []archive.Span // In order. The node should lead their ranges.
+	At     *AtInstant     `json:",omitempty"` // For WriteFromShare.
 }
 
 // Written answers a WriteRequest. Each key of the request is in either the part's spans or the rest.
@@ -56,10 +57,15 @@ type Rest struct {
 // It reads by linearizable scans, a page at a time. So each key has a value that it held during the call,
 // a deposed leader can contribute nothing, and no snapshot of the data is kept open. If a range splits
 // or moves meanwhile, the pages that were read stay valid, and the caller is told who has the rest.
+func (w *Worker) writePart(ctx context.Context, req WriteRequest) (Written, error) {
+	return w.fillPart(ctx, req, clock.Now(), func(e *exporter, i int) (*Rest, error) { return e.export(ctx, req.Spans[i]) })
+}
+
+// fillPart stores a part, to which export has added what it could of each span. Times to live count from dated.
 //
 // Each byte is paced twice, as it is read and as it is sent. Reading costs CPU and disk, and
 // sending a whole part at the speed of the link would build a queue in front of Raft's messages.
-func (w *Worker) writePart(ctx context.Context, req WriteRequest) (written Written, err error) {
+func (w *Worker) fillPart(ctx context.Context, req WriteRequest, dated clock.Time, export func(e *exporter, span int) (*Rest, error)) (written Written, err error) {
 	if !slices.IsSortedFunc(req.Spans, archive.Span.Compare) {
 		return written, api.Errorf(api.Invalid, "the spans of a part must be in order")
 	}
@@ -71,11 +77,11 @@ func (w *Worker) writePart(ctx context.Context, req WriteRequest) (written Writt
 		defer pageBuffers.Put(page)
 		e := &exporter{
 			Config: w.cfg, out: archive.NewPartWriter(req.Backup, content), page: page[:0],
-			pacer: pacer{ctx: ctx, wait: w.cfg.Node.PaceOut}, began: clock.Now(),
+			pacer: pacer{ctx: ctx, wait: w.cfg.Node.PaceOut}, began: clock.Now(), dated: dated,
 		}
-		defer func() { written.Took = clock.Passed(clock.Now().Sub(e.began)) }()
-		for i, span := range req.Spans {
-			if rest, err := e.export(ctx, span); err != nil {
+		defer func() { written.Took = clock.Passed(clock.Now().Sub(dated)) }()
+		for i := range req.Spans {
+			if rest, err := export(e, i); err != nil {
 				return err
 			} else if rest != nil {
 				rest.Of = i
@@ -125,16 +131,19 @@ func (w *Worker) store(ctx context.Context, url string, file archive.File, conte
 // An exporter fills one part from the node's own replicas.
 type exporter struct {
 	Config
-	out   *archive.PartWriter
-	page  []byte
-	pacer pacer
-	began clock.Time
+	out          *archive.PartWriter
+	page         []byte
+	pacer        pacer
+	began, dated clock.Time
 }
+
+// done reports whether the part should end.
+func (e *exporter) done() bool { return e.out.Full() || clock.Now().Sub(e.began) > partTime }
 
 // export adds as much of span to the part as it can, and returns what is left, if anything.
 func (e *exporter) export(ctx context.Context, span archive.Span) (rest *Rest, err error) {
 	for next := span.Start; rest == nil; {
-		if e.out.Full() || clock.Now().Sub(e.began) > partTime {
+		if e.done() {
 			rest = &Rest{Start: next, Leader: e.Self}
 			break
 		}
@@ -189,11 +198,11 @@ func (e *exporter) refused(start api.Key, refusal wire.Response) *Rest {
 // which paces a cluster of many small ranges.
 func (e *exporter) add(page wire.Response) error {
 	bytes, millisLeft := 0, codec.NewReader(page.Value)
-	sinceBegun := clock.Now().Sub(e.began)
+	sinceDated := clock.Now().Sub(e.dated)
 	for _, pair := range page.Pairs {
 		record := archive.Record{Key: pair.Key, Value: pair.Value}
 		if left := millisLeft.Int(); left != 0 {
-			record.TTL = sinceBegun + time.Duration(left)*time.Millisecond
+			record.TTL = sinceDated + time.Duration(left)*time.Millisecond
 		}
 		e.out.Add(record)
 		bytes += len(pair.Key) + len(pair.Value) + pairCost

@@ -1,7 +1,7 @@
 // Package worker does one node's share of a backup or a restore. It reads and writes the backup's
 // files, so that the data never passes through the operator's machine.
 //
-// A Worker remembers nothing between calls, and every call is safe to repeat, here or on another node.
+// A Worker remembers only its shares of instants. Every call that names none is safe to repeat, here or on another node.
 // Package job makes the calls. They can read and write all keys, and files as the node's user, so whoever
 // serves them must admit only admins.
 package worker
@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/bucket"
@@ -20,6 +21,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/kv/instant"
 	"github.com/drover-kv/drover/internal/routing/router"
 )
 
@@ -41,6 +43,12 @@ const (
 	CheckVacancy rpc.Method[rpc.None, Vacancy]       = "backup/check-vacancy"
 	SwapRestore  rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
 	SetGate      rpc.Method[wire.Gate, rpc.None]     = "backup/set-gate"
+
+	Hold           rpc.Method[HoldRequest, rpc.None]     = "backup/hold"
+	EndHold        rpc.Method[InstantID, instant.Report] = "backup/end-hold"
+	KeepShare      rpc.Method[InstantID, rpc.None]       = "backup/keep-share"
+	DropShare      rpc.Method[InstantID, rpc.None]       = "backup/drop-share"
+	WriteFromShare rpc.Method[WriteRequest, Written]     = "backup/write-from-share"
 )
 
 // Slots is how many parts a node works on at once, for all callers together. Each takes
@@ -54,6 +62,8 @@ type Node interface {
 	// Read serves a linearizable read from the node's own replica of req.Range, or refuses it as the
 	// node would refuse a client. The response may use buf.
 	Read(ctx context.Context, req *wire.Request, buf []byte) (wire.Response, error)
+	// Hold is store.NewHold. The caller closes the share.
+	Hold(ctx context.Context, limit time.Duration) (*instant.Share, Release, error)
 	// NewRouter returns a router that may use the system range. The caller closes it.
 	NewRouter() *router.Router
 	// PaceOut and PaceIn wait until the node may send, or receive, one more flow.ChunkBytes.
@@ -73,17 +83,19 @@ type Config struct {
 
 // A Worker serves the calls under Prefix.
 type Worker struct {
-	cfg   Config
-	rpc   *rpc.Node
-	slots chan struct{}
-	ctx   context.Context
-	stop  context.CancelFunc
+	cfg    Config
+	rpc    *rpc.Node
+	slots  chan struct{}
+	shares shares
+	ctx    context.Context
+	stop   context.CancelFunc
 }
 
 // New returns a Worker, which costs nothing until it is called.
 func New(cfg Config) *Worker {
 	w := &Worker{cfg: cfg, rpc: rpc.NewNode(nil), slots: make(chan struct{}, Slots)}
 	w.ctx, w.stop = context.WithCancel(context.Background())
+	w.shares.byID = map[InstantID]*share{}
 	w.rpc.Identify(cfg.Cluster, cfg.Self)
 	handle(w, Ping, w.ping)
 	handle(w, Today, w.today)
@@ -98,6 +110,11 @@ func New(cfg Config) *Worker {
 	handle(w, CheckVacancy, w.checkVacancy)
 	handle(w, SwapRestore, w.swapRestore)
 	handle(w, SetGate, w.setGate)
+	handle(w, Hold, w.hold)
+	handle(w, EndHold, w.endHold)
+	handle(w, KeepShare, w.keepShare)
+	handle(w, DropShare, w.dropShare)
+	handle(w, WriteFromShare, w.writeFromShare)
 	return w
 }
 

@@ -49,6 +49,9 @@ const (
 	// FiveReplicas is a descriptor with more than three voters, or with a move that only removes one.
 	FiveReplicas = V0_3
 
+	// InstantBackups is the calls by which a backup holds and releases nodes, and has them write their shares.
+	InstantBackups = V0_3
+
 	// DrainSets has one call to the planner name several nodes to drain.
 	DrainSets = V0_3
 )

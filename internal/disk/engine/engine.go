@@ -88,6 +88,9 @@ type Engine interface {
 	// disk still has it. It takes values from memory where it can, which is far cheaper.
 	CachedView(space Space, span ranges.Span) View
 
+	// Freeze is CachedView for all spaces at once.
+	Freeze() Frozen
+
 	// Stage starts to fill a fresh space. Any goroutine may call it.
 	Stage(id ranges.RangeID) Stage
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/drover-kv/drover/internal/backup/bucket"
 	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/kv/instant"
 	"github.com/drover-kv/drover/internal/kv/store"
 	"github.com/drover-kv/drover/internal/routing/router"
 )
@@ -71,6 +73,50 @@ func (n backupNode) Read(ctx context.Context, req *wire.Request, buf []byte) (wi
 		return resp, nil
 	case <-ctx.Done():
 		return resp, ctx.Err()
+	}
+}
+
+// Hold does not hold for a caller that has gone, since nobody would release the node.
+func (n backupNode) Hold(ctx context.Context, limit time.Duration) (*instant.Share, worker.Release, error) {
+	holds := make(chan *store.Hold)
+	n.h.Do(func(s *store.Store) {
+		if ctx.Err() != nil {
+			return
+		}
+		hold := store.NewHold(s, limit)
+		go func() {
+			select {
+			case holds <- hold:
+			case <-ctx.Done():
+				n.h.Do(func(*store.Store) { hold.Release() })
+				hold.Close()
+			}
+		}()
+	})
+	select {
+	case hold := <-holds:
+		return hold.Share, func(ctx context.Context) (instant.Report, error) { return n.release(ctx, hold) }, nil
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	}
+}
+
+func (n backupNode) release(ctx context.Context, hold *store.Hold) (instant.Report, error) {
+	reports := make(chan instant.Report, 1)
+	n.h.Do(func(*store.Store) {
+		if report, lasted := hold.Release(); lasted {
+			reports <- report
+		}
+		close(reports)
+	})
+	select {
+	case report, lasted := <-reports:
+		if !lasted {
+			return report, api.Errorf(api.Unavailable, "its hold had ended")
+		}
+		return report, nil
+	case <-ctx.Done():
+		return instant.Report{}, ctx.Err()
 	}
 }
 

@@ -442,7 +442,7 @@ func TestBackupDuringAnUpgrade(t *testing.T) {
 	dir := "file://" + t.TempDir()
 	u.run("put", "k", "v")
 	u.install(u.current, u.Node(0), u.Node(1))
-	u.run("backup", "--to", dir)
+	u.prints("not one instant", "backup", "--to", dir)
 	u.run("del", "k")
 	u.refuses("upgrade finish", "restore", "--from", dir) // The old nodes could not keep clients out.
 	_, err := u.Node(2).Run(testContext(t), "restore", "--from", dir)

@@ -45,6 +45,7 @@ func (t *transactor) start(load *workload) {
 	if t == nil {
 		return
 	}
+	t.keepBackingUp()
 	for range 2 + t.c.IntN(4) {
 		cl := t.c.newClient()
 		cl.careless = t.c.chance(0.5)

@@ -16,6 +16,7 @@ import (
 func TestTransactions(t *testing.T) {
 	runSeeds(t, RunWithTransactions, []string{
 		"commit-ok", "commit-no", "read-together", "prepare-conflicts", "asked-and-committed", "asked-and-aborted", "locks-timed",
+		"instant-taken", "instant-has-committed-intent",
 	})
 }
 
