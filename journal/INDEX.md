@@ -6,6 +6,7 @@ Written by `go run ./tools/journal`.
 - [A lost zone is waited for, and a growth goes on beside it](decisions/a-lost-zone.md)
 - [A planner for a million ranges, and moves that follow the CPU](decisions/a-planner-for-a-million.md)
 - [Admission control: credits](decisions/admission.md)
+- [A backup is one instant](decisions/backup-of-one-instant.md)
 - [Backup and restore](decisions/backup.md)
 - [Telling a follower that is behind from one that is stuck](decisions/behind-or-stuck.md)
 - [Guarded buckets, and a way in from Redis](decisions/buckets-and-imports.md)
