@@ -56,3 +56,13 @@ In a small growth, the node that sent all the first ranges lost its weight for 2
 
 **Costs.** Mild slowness needs a planner, and a finished upgrade. A new planner starts with whole weights, and takes about 2 s to find a slow node again.
 A cluster counts as even while a node is getting its weight back, and names that node.
+
+## Islands and noise
+[A run on 20 machines](../measurements/quarter.md) never stayed even, and called a node slow every minute or so.
+
+| Cause | Change | In a model, before; after |
+|---|---|---|
+| One range in common made old and new nodes one group, whose shares of a hot leader's relief could not be reached | Nodes are linked only by over 1% of their replicas. An heir may keep up to 12% more than a plain share. A node that was slow is whole again at a plain share, if no more can reach it | Never even, and a well node stayed `slow`; even |
+| Hosts delay one node after another for a few seconds: 15 ms against 5.6. Each lost all its leaders, and had its weight back after the least possible 20 s | The minute in which no other mild outlier falls doubles with each different node | 7 falls in seven minutes; at most 3 |
+
+Asking a mild outlier for longer evidence would also have ended the second, but the first node that is really slow would then wait for it too. Keeping old and new nodes linked would spread relief further, at the cost of peers. Neither was built.

@@ -126,9 +126,24 @@ Both ran on one new set of machines, one after the other, each from empty direct
 - The floor's linger of 2 ms was the best of three on the first run's machines, and only a scatter of 4 was tried. A better floor would make these ratios worse.
 - The first three runs took CPU profiles as they went.
 
-**Why the fourth did not stay even.** No replica moved after 70 s. But now and then one node's weight fell, its leaders went to its few peers, and those stayed about a tenth above their shares while its weight came back.
-Each time the minute began again. The run was given 4 minutes.
+**Why the fourth did not stay even.** *Wrong guess:* that a lowered weight kept its peers above their shares. The statuses show something else. The growth had moved whole copysets, so the eight new nodes had next to no range in common
+with the twelve old. The hot range's leader was new, and shed 690 leaders. The planner and the benchmark both expected all 19 others to share those, but only seven could get them, and led 974 against 875. See [weights](../decisions/weights.md#islands-and-noise).
 
 ## The question for the fifth run
 A node of `quarter` has 2.5 GB, which fit its row cache. One of `full` has 11 GB, and its ranges are 4.5 times as large. **Does the growth hold with that much data on each node, and what do misses and moves cost then?**
 The same 20 machines with 45 GB answer that, for a fifth of the cost of `full`.
+
+## The fifth run: overloaded from the start
+`a6d7991e` with 45 GB, on noisy machines: the floor's write p99 was 37, 53, 67 and 70 ms by load machine. One load machine's p99 was 400 to 1,200 ms before the join, whenever it kept up at all. Nodes refused writes.
+The run was stopped 135 s into the growth, with about a third moved and before its answers had been checked to the end. New nodes had taken in 20 MB/s each.
+
+| Share of the old nodes' 2.2 cores | Before the join | Late in the run |
+|---|---|---|
+| **Reads that missed the row cache** | **49%** | 45% |
+| Of all CPU: fetching their values through Pebble's cache; their `pread` and the others' | 17%; 8% | 14%; 7% |
+| The loops | 20% | 19% |
+| Flushes and compactions | 10% | 10% |
+| Clients' connections | 7% | 8% |
+
+One node made 8,200 reads of files a second, so a miss cost about 100 µs. Its threads waited for a core for 12.8 s in every second. The loops, as two among those, synced only 62 times a second.
+**So `quarter` passing says little about `full`.** The cache and the cost of a miss decide that.

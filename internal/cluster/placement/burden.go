@@ -66,7 +66,7 @@ func (ri *rangeInfo) burdens() bool {
 func (n *node) isBusiest(ri *rangeInfo) bool { return ri.buckets[requests] >= n.busiest[requests].top }
 
 // relieve takes from the shares of leaders of the nodes that have a burden or a low weight. A leadership can only pass to a peer, and
-// from there to another, so what they lose goes to the nodes that they are linked with.
+// from there to another, so what they lose goes to the nodes that they are linked with by more than a few ranges.
 func relieve(nodes []*node) {
 	seen := map[*node]bool{}
 	for _, n := range nodes {
@@ -77,7 +77,7 @@ func relieve(nodes []*node) {
 		seen[n] = true
 		for i := 0; i < len(linked); i++ {
 			for _, peer := range linked[i].peers {
-				if !seen[peer.node] {
+				if !seen[peer.node] && float64(peer.shared) > thinShare*min(linked[i].share, peer.node.share) {
 					seen[peer.node], linked = true, append(linked, peer.node)
 				}
 			}
@@ -102,9 +102,13 @@ func relieveAmong(nodes []*node) {
 }
 
 // leadersUneven reports whether n is off its share of leaders. Relief that is still under way makes no node uneven.
+// Nor does its ending up with the nearer nodes, up to mostRelief: too few ranges may lead to the further ones.
 func (n *node) leadersUneven() bool {
-	has := float64(n.held.leaders)
-	share := min(max(has, min(n.plainShare, n.leaderShare)), max(n.plainShare, n.leaderShare))
+	has, most := float64(n.held.leaders), n.plainShare
+	if n.relief() < -slack {
+		most = max(n.leaderShare, n.plainShare*(1+mostRelief))
+	}
+	share := min(max(has, min(n.plainShare, n.leaderShare)), most)
 	return beyond(has-share, share, tolerance)
 }
 

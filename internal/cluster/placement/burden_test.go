@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 func TestTheLeaderOfAHotRangeLeadsLessElse(t *testing.T) {
@@ -63,5 +65,38 @@ func TestInAnOverloadAHotLeaderGivesOnlyToNodesWithRoom(t *testing.T) {
 	}
 	if m.transfers < 50 {
 		t.Errorf("only %d leaderships have moved", m.transfers)
+	}
+}
+
+// A growth may leave the new nodes with next to no range in common with the old.
+func TestReliefGoesOnlyWhereLeadersCanPass(t *testing.T) {
+	for _, bridging := range []int{1, 40} {
+		m := newModel(t, 1)
+		m.join(12)
+		m.create(4800, 1<<20, func(i int) []ranges.NodeID {
+			first, island := i/2%6, i%2*6
+			at := func(step int) ranges.NodeID { return ranges.NodeID(1 + island + (first+step)%6) }
+			if i < 12*bridging && i%12 == 4 {
+				return []ranges.NodeID{at(0), at(1), 12}
+			}
+			return []ranges.NodeID{at(0), at(1), at(2)}
+		})
+		m.settle(time.Minute)
+		for _, r := range m.ranges[1:] {
+			r.WritesPerS, r.ReadsPerS = 0, 60
+			m.report(r)
+		}
+		hot := m.ranges[len(m.ranges)-1]
+		hot.WritesPerS = 20_000
+		m.report(hot)
+		m.run(time.Minute)
+		slow := (hot.Leader+5)%12 + 1 // On the other island.
+		for _, handicap := range []float64{1, 0} {
+			m.set(slow, func(n *Node) { n.Handicap = handicap })
+			m.run(30 * time.Second)
+		}
+		if !m.Even() || m.Spared(slow) {
+			t.Errorf("with %d ranges in common, %v is still spared: %v; %s", bridging, slow, m.Spared(slow), m.WhoIsUneven())
+		}
 	}
 }

@@ -137,7 +137,12 @@ func (p *Planner) divideLeaders() {
 	}
 	relieve(p.nodes)
 	for _, n := range p.nodes {
-		n.spared = n.weight() < 1 || (n.spared && n.leaderSurplus() < 0 && beyond(n.leaderSurplus(), n.leaderShare, trigger))
+		own := n.leaderShare
+		if p.leadersStuck { // What others should shed may be out of its reach.
+			own = min(own, n.plainShare)
+		}
+		lacks := own - float64(n.planned.leaders)
+		n.spared = n.weight() < 1 || (n.spared && lacks > 0 && beyond(lacks, own, trigger))
 	}
 }
 

@@ -36,7 +36,9 @@ const (
 	longestGap = 4 * stepGap
 	// For this long after a node's weight has begun to fall, its peers have cold caches and more to do, and
 	// only gross lateness makes another an outlier. A node that is well for twice as long has no relapse.
-	aftermath = time.Minute
+	// If one node falls after another, the cause is noise that passes by itself. So each doubles the aftermath, up to mostDoublings times.
+	aftermath     = time.Minute
+	mostDoublings = 4
 
 	// A node has no room if it is busier than mostBusy, and that shows: its delay or its median write is this long.
 	// Loops batch their work, so they are busy long before they are full.
@@ -66,6 +68,8 @@ type Weights struct {
 	nodes      map[ranges.NodeID]*node
 	reviewedAt clock.Time
 	fellAt     clock.Time // When a whole weight last fell.
+	fellLast   ranges.NodeID
+	doublings  int
 	overloadAt clock.Time // When most nodes last had no room.
 }
 
@@ -140,19 +144,29 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 		}
 		f.room = haveRoom(n.peers, fullDelay) && !w.Overloaded(now)
 		f.allowed = n.lost > 0 || allowed > 0
-		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath))
+		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath<<w.doublings))
 		f.relieved = f.backlogged && spare >= 1-n.lost
 		n.weigh(now, elapsed, f)
 		spare -= n.lost - was
 		switch {
 		case was == 0 && n.lost > 0:
-			w.fellAt, allowed = now, allowed-1
+			w.noteFall(now, n.ID)
+			allowed--
 			changes = append(changes, Change{n.ID, "node is slow: " + n.why(f)})
 		case was > 0 && n.lost == 0:
 			changes = append(changes, Change{n.ID, "node is no longer slow"})
 		}
 	}
 	return changes
+}
+
+func (w *Weights) noteFall(now clock.Time, id ranges.NodeID) {
+	if !within(w.fellAt, now, 2*aftermath<<w.doublings) {
+		w.doublings = 0
+	} else if id != w.fellLast {
+		w.doublings = min(w.doublings+1, mostDoublings)
+	}
+	w.fellAt, w.fellLast = now, id
 }
 
 // measure works out each node's delay. An observer's own delay is in all that it measures, so one counts only if most agree.

@@ -196,3 +196,16 @@ func TestNoisyMachinesAreSeldomCalledSlow(t *testing.T) {
 		t.Errorf("a weight fell %d times in five minutes", m.falls)
 	}
 }
+
+func TestNoiseThatGoesFromNodeToNodeSoonLowersNoWeight(t *testing.T) {
+	m := newMesh(slices.Repeat([]float64{6}, 20)...)
+	for i := range 20 {
+		m.queuesMs[i] = 16
+		m.run(2 * time.Second)
+		m.queuesMs[i] = 6
+		m.run(19 * time.Second)
+	}
+	if m.falls > 3 {
+		t.Errorf("%d weights fell in seven minutes", m.falls)
+	}
+}

@@ -17,23 +17,30 @@ import (
 type holding struct {
 	api.Node
 	replicas, leaders, bytes float64
-	requests                 float64  // A second, on the ranges that it leads.
-	linked                   *holding // Leads to the same holding for all nodes that share ranges, however indirectly. See group.
-	busiest                  float64  // The most of those on one range.
-	share                    float64  // Of replicas.
+	requests                 float64 // A second, on the ranges that it leads.
+	followers, reaches       map[*holding]bool
+	group                    *holding
+	busiest                  float64 // The most of those on one range.
+	share                    float64 // Of replicas.
 }
 
-// group returns the holding that stands for all the nodes to which h's leaderships could pass.
-func (h *holding) group() *holding {
-	for h.linked != nil {
-		h = h.linked
+// markReach notes the nodes to which h's leaderships could pass, directly or from one to the next.
+func (h *holding) markReach() {
+	h.reaches = map[*holding]bool{h: true}
+	for next := []*holding{h}; len(next) > 0; next = next[1:] {
+		for follower := range next[0].followers {
+			if !h.reaches[follower] {
+				h.reaches[follower], next = true, append(next, follower)
+			}
+		}
 	}
-	return h
 }
 
-func (h *holding) link(other *holding) {
-	if a, b := h.group(), other.group(); a != b {
-		a.linked = b
+// markGroups gives one group to the nodes among which leaderships could pass in either direction.
+func markGroups(nodes []*holding) {
+	for _, h := range nodes {
+		h.markReach()
+		h.group = nodes[slices.IndexFunc(nodes, func(other *holding) bool { return h.reaches[other] && other.reaches[h] })]
 	}
 }
 
@@ -58,7 +65,7 @@ func excuses(nodes []api.Node) (texts []string) {
 func whyUneven(nodes []api.Node, list []api.Range, excuseWeak bool) string {
 	held := map[ranges.NodeID]*holding{}
 	for _, n := range nodes {
-		held[n.ID] = &holding{Node: n}
+		held[n.ID] = &holding{Node: n, followers: map[*holding]bool{}}
 	}
 	largest, reason := count(list, held)
 	if reason != "" {
@@ -106,7 +113,7 @@ func count(list []api.Range, held map[ranges.NodeID]*holding) (largest float64, 
 			if replica.Role != "voter" || held[replica.Node] == nil {
 				return 0, fmt.Sprintf("%v has a %s on %v", r.ID, replica.Role, replica.Node)
 			}
-			held[replica.Node].link(held[r.Leader])
+			held[r.Leader].followers[held[replica.Node]] = true
 			held[replica.Node].replicas++
 			held[replica.Node].bytes += float64(r.Bytes)
 		}
@@ -199,14 +206,15 @@ func whyUnfair(nodes []*holding, largestRange float64, someExcused bool) string 
 		hot := h.busiest > max(0.15, hotRanges/mean.leaders)*mean.requests && h.requests > 0.8*mean.requests
 		return h.leaders < mean.leaders && (hot || h.requests > mean.requests)
 	}
+	markGroups(nodes)
 	var shed float64
 	leadersIn, nodesIn := map[*holding]float64{}, map[*holding]float64{} // By group, without those that shed.
 	for _, h := range nodes {
 		if sheds(h) {
 			shed += mean.leaders - h.leaders
 		} else {
-			leadersIn[h.group()] += h.leaders
-			nodesIn[h.group()]++
+			leadersIn[h.group] += h.leaders
+			nodesIn[h.group]++
 		}
 	}
 	off := func(has, share, oneRange float64) bool {
@@ -214,7 +222,11 @@ func whyUnfair(nodes []*holding, largestRange float64, someExcused bool) string 
 	}
 	for _, h := range nodes {
 		leaders := h.leaders - mean.leaders
-		hasEqualPart := (shed > 0 || someExcused) && !off(h.leaders, leadersIn[h.group()]/nodesIn[h.group()], 1)
+		part := func(h *holding) float64 { return leadersIn[h.group] / nodesIn[h.group] }
+		couldRelieve := func(other *holding) bool {
+			return h.reaches[other] && h.leaders > part(other) && off(h.leaders, part(other), 1)
+		}
+		hasEqualPart := (shed > 0 || someExcused) && !off(h.leaders, part(h), 1) && !slices.ContainsFunc(nodes, couldRelieve)
 		forLoad := sheds(h) || hasEqualPart || leaders > 0 && h.requests < mean.requests && leaders <= shed+1e-6
 		switch bytes := mean.bytes * h.share / mean.replicas; {
 		case off(h.replicas, h.share, 1):

@@ -182,3 +182,23 @@ func TestASmallDiskIsNamedAndHeldToItsWeight(t *testing.T) {
 		t.Errorf("got %q, with the excuses %q", why, excuses(nodes))
 	}
 }
+
+func TestLeadersAreJudgedAmongTheNodesThatCouldTakeThem(t *testing.T) {
+	nodes := make([]*holding, 6)
+	for i, leaders := range []float64{100, 100, 100, 120, 120, 60} {
+		nodes[i] = &holding{replicas: 300, share: 300, leaders: leaders, requests: leaders, followers: map[*holding]bool{}}
+	}
+	nodes[5].requests = 130
+	for i, h := range nodes {
+		h.followers[nodes[i/3*3+(i+1)%3]] = true
+	}
+	nodes[0].followers[nodes[3]] = true
+	if why := whyUnfair(nodes, 0, false); why != "" {
+		t.Errorf("no leadership can pass to the first three nodes, and yet %s", why)
+	}
+	nodes[3].followers[nodes[0]] = true
+	delete(nodes[0].followers, nodes[3])
+	if whyUnfair(nodes, 0, false) == "" {
+		t.Error("nodes that could pass leaders on may keep a fifth more")
+	}
+}
