@@ -147,3 +147,6 @@ The run was stopped 135 s into the growth, with about a third moved and before i
 
 One node made 8,200 reads of files a second, so a miss cost about 100 µs. Its threads waited for a core for 12.8 s in every second. The loops, as two among those, synced only 62 times a second.
 **So `quarter` passing says little about `full`.** The cache and the cost of a miss decide that.
+
+## The question for the sixth run
+The row cache has over half of the memory and prefers the ranges that a node leads, values pass Pebble's cache by, and small snapshots share an ingestion. **Does the growth hold with 45 GB then?**
