@@ -311,3 +311,17 @@ func TestFollowersRowsDoNotKeepASuccessorCold(t *testing.T) {
 	<-done
 	Expect(t, "as a successor", scanCached(db, 1, Everything), "a=first b=second c=followed")
 }
+
+func TestFreezeHasTheLatestWritesOfEverySpace(t *testing.T) {
+	db := openWithRows(t, vfs.NewMem(), "")
+	Write(db, engine.Home{Space: 1}, "a", "c=third")
+	Write(db, engine.Home{Space: 2}, "d=fourth")
+	frozen := db.Freeze()
+	defer frozen.Close()
+	Write(db, engine.Home{Space: 1}, "b=later")
+	Drop(db, engine.Home{Space: 2}, Everything)
+	Load(t, db) // Waits for the commit.
+	for space, want := range map[engine.Space]string{1: "b=second c=third", 2: "d=fourth"} {
+		Expect(t, "frozen", Collect(t, func(visit func(key, value []byte) bool) error { return frozen.Scan(space, Everything, visit) }), want)
+	}
+}

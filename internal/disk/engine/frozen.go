@@ -10,15 +10,15 @@ type Frozen interface {
 
 type frozen struct{ all *view }
 
-// Freeze implements Engine.
-func (db *DB) Freeze() Frozen { return frozen{db.newView(0, ranges.Span{}, true)} }
+// Freeze implements Engine. A view that is cached from the start would have the latest writes only of its own span.
+func (db *DB) Freeze() Frozen { return frozen{db.newView(0, ranges.Span{}, false)} }
 
 func (f frozen) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
 	if err := f.all.db.await(f.all.taken); err != nil {
 		return err
 	}
 	part := *f.all
-	part.space, part.span = space, span
+	part.space, part.span, part.cached = space, span, true
 	return part.Scan(visit)
 }
 
