@@ -32,6 +32,9 @@ const (
 	maxPinnedBytes = 768 << 20
 )
 
+// Outrun is the reason for abandoning a move that has pinned too much of the log.
+const Outrun = "the range is written faster than it can be copied"
+
 // Health is what a move needs to know of the range's voters. See package fitness.
 type Health interface {
 	// AwaitsVerdict reports whether some voter has yet to show that it keeps up with this leader.
@@ -189,7 +192,7 @@ func (m *Mover) awaitLearner() (_ ranges.Step, reason string) {
 	lost := !f.Peer.Live() || f.Peer.Stalled()
 	switch {
 	case outrun && (d.Move.Priority < ranges.Drain || mutant.On("outrun-repair-abandoned")):
-		return ranges.Abandon, "the range is written faster than it can be copied"
+		return ranges.Abandon, Outrun
 	case lost && m.Due(m.progressAt.Add(lostTargetAfter)), m.Due(m.progressAt.Add(stuckAfter)):
 		if !lost && m.applied != 0 && !slices.Contains(m.tooSlow, f.Peer.Node) {
 			m.tooSlow = append(m.tooSlow, f.Peer.Node)

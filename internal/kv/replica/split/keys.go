@@ -4,6 +4,7 @@ package split
 type keyFinder struct {
 	limit, part int64
 	keys        []string
+	halves      bool // Only the middle key is wanted.
 }
 
 func (f *keyFinder) add(key []byte, bytes int64) {
@@ -15,6 +16,9 @@ func (f *keyFinder) add(key []byte, bytes int64) {
 
 // finish leaves a small remainder with the part before it.
 func (f *keyFinder) finish() []string {
+	if f.halves && len(f.keys) > 0 {
+		return f.keys[(len(f.keys)-1)/2:][:1]
+	}
 	if len(f.keys) > 1 && f.part < f.limit/4 {
 		return f.keys[:len(f.keys)-1]
 	}

@@ -17,6 +17,7 @@ type sizeWatch struct {
 	scanned   bool          // This leader has begun a scan.
 	rest      time.Duration // After the last scan. It holds only while the size is steady.
 	restUntil clock.Time
+	outran    bool // The range's writes have outrun a move, and no scan has looked for where to split it since.
 }
 
 // owesFirstScan reports whether the range may have keys that its size knows nothing of, as a split that version 0.1.0 led
@@ -40,7 +41,7 @@ func (s *Splitter) WantsScan() bool {
 	if w.scanning || s.Active() {
 		return false
 	}
-	stale := w.shrunk || w.owesFirstScan(size, s.Settings.ClusterVersion) || size.Stale() && (!size.Steady(s.limit()) || s.Due(w.restUntil))
+	stale := w.shrunk || (w.outran && s.splitsItself()) || w.owesFirstScan(size, s.Settings.ClusterVersion) || size.Stale() && (!size.Steady(s.limit()) || s.Due(w.restUntil))
 	// The first comparison only spares most calls the second, which searches KeepWhole.
 	w.scanning = stale || (size.Bytes() > s.Settings.RangeBytes && size.Bytes() > s.limit() && size.Keys() != 1)
 	return w.scanning
@@ -48,6 +49,10 @@ func (s *Splitter) WantsScan() bool {
 
 // Shrunk says that much has been freed of which the estimate knows nothing.
 func (s *Splitter) Shrunk() { s.size.shrunk = true }
+
+// Outran says that a move is abandoned because too much was written meanwhile. Each part of the range is copied sooner,
+// and has fewer of the writes.
+func (s *Splitter) Outran() { s.size.outran = s.Settings.SplitByLoad }
 
 // A Scan adds up a range's keys. Its Add may run on another goroutine.
 type Scan struct {
@@ -69,7 +74,12 @@ func (s *Splitter) BeginScan() *Scan {
 		return nil
 	}
 	s.size.shrunk, s.size.scanned = false, true
-	return &Scan{Found: statemachine.Measured{End: s.Desc().Span.End, Mark: s.State.Size.Mark()}, finder: keyFinder{limit: s.limit()}}
+	finder := keyFinder{limit: s.limit()}
+	if s.size.outran && s.splitsItself() {
+		const small = 16 // The size of a range below this part of the limit cannot be the cause.
+		finder, s.size.outran = keyFinder{limit: finder.limit / small, halves: true}, false
+	}
+	return &Scan{Found: statemachine.Measured{End: s.Desc().Span.End, Mark: s.State.Size.Mark()}, finder: finder}
 }
 
 // DropScan says that the result cannot be proposed.
