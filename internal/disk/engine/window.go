@@ -51,6 +51,7 @@ type valueFile struct {
 	path   string
 	size   int64
 	index  *blocks.ValueIndex
+	open   *openValueFile // Nil unless it is kept open for clients' reads.
 	unread []blocks.Value
 }
 
@@ -79,6 +80,9 @@ func (v *view) load(w *window, bounds *pebble.IterOptions) (next []byte, err err
 		if f == nil {
 			f = &valueFile{path: v.db.fs.PathJoin(v.db.dir, blobName(uint64(stored.FileNum))), size: int64(stored.Size)}
 			w.files[uint64(stored.FileNum)] = f
+			if v.cached {
+				f.open = v.db.valueFileOf(lazy)
+			}
 		}
 		f.unread = append(f.unread, blocks.Value{Handle: blob.DecodeHandleSuffix(lazy.ValueOrHandle), Start: p.value, End: p.end})
 		limit = windowBytes
@@ -154,10 +158,24 @@ func (fill *filling) work() {
 		if fill.failure.Load() != nil {
 			return
 		}
+		if fill.readOpen(f, reader) {
+			continue
+		}
 		if err := fill.db.fs.vet(f.path, func(file vfs.File) error { return fill.read(f, reader.Reset(file, f.size)) }); err != nil {
 			fill.failure.CompareAndSwap(nil, new(err))
 		}
 	}
+}
+
+// readOpen spares a small range the opening of hundreds of files, and the reading of their indexes. It leaves any error for a second try to judge.
+func (fill *filling) readOpen(f *valueFile, reader *blocks.File) (done bool) {
+	if f.open == nil || f.open.path != f.path { // One of them has been rewritten.
+		return false
+	}
+	f.open.reading.RLock()
+	defer f.open.reading.RUnlock()
+	f.index = f.open.index
+	return f.open.file != nil && fill.read(f, reader.Reset(f.open.file, f.size)) == nil
 }
 
 func (fill *filling) read(f *valueFile, file *blocks.File) (err error) {
@@ -171,7 +189,9 @@ func (fill *filling) read(f *valueFile, file *blocks.File) (err error) {
 			fill.recruit()
 		}
 	}
-	f.unread = f.unread[:0]
+	if err == nil {
+		f.unread = f.unread[:0]
+	}
 	return err
 }
 

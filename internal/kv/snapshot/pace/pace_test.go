@@ -272,3 +272,22 @@ func TestALackOfCoresIsNotTakenForAQueueAtTheDisk(t *testing.T) {
 		t.Error("moves do not give way once it has ended")
 	}
 }
+
+func TestALinkThatWasFullIsTriedLessAndLessOften(t *testing.T) {
+	_, queueing := onCores(new(Controller), Window{Load: busy, Cores: 4}, Transit, 115e6, 20*time.Minute)
+	if queueing > 0.01 {
+		t.Errorf("the link has a queue for %.1f%% of the time, which would show in p99", 100*queueing)
+	}
+}
+
+func TestCoresAddSmallSnapshotsOnlyWhileVotersArePrompt(t *testing.T) {
+	for lateness, want := range map[time.Duration]float64{5 * time.Millisecond: 54, 10 * time.Millisecond: steadySnapshots} {
+		var c Controller
+		for range 100 {
+			c.Step(Window{Load: busy, Cores: 4, Lateness: lateness})
+		}
+		if got := c.Pace().Snapshots; got != want {
+			t.Errorf("%v a second at %v, want %v", got, lateness, want)
+		}
+	}
+}

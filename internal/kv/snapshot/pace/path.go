@@ -10,9 +10,10 @@ const (
 	pathShare = 0.8
 
 	// While a path carries all that is allowed, its limit grows in each window: quickly until it has been full,
-	// and from then on slowly, after a rest of so many windows.
+	// and from then on slowly, after a rest of so many windows. Clients wait while a path is full, so
+	// the rest doubles each time that it is found full again, as often as longerRests.
 	firstGrowth, laterGrowth = 1.1, 1.02
-	restWindows              = 120
+	restWindows, longerRests = 120, 3
 )
 
 // A path is what one direction of a node's moves passes through: its link and its disk. Nothing
@@ -21,7 +22,7 @@ const (
 type path struct {
 	gained   Rate    // Above Steady.
 	pressure float64 // Of the link's queue.
-	wasFull  bool
+	fills    int     // How often it has been found full.
 	rest     int
 }
 
@@ -32,13 +33,13 @@ func (p *path) step(moved Rate, waited time.Duration, diskQueue bool) {
 	case moved == 0:
 	case (p.pressure > 1 && waited > linkQueue) || diskQueue:
 		p.gained = max(pathShare*moved-Steady, 0)
-		if moved > Steady { // Otherwise the queue is probably another's.
-			p.wasFull, p.rest = true, restWindows
+		if moved > Steady && p.rest == 0 { // Below that, the queue is probably another's.
+			p.fills, p.rest = p.fills+1, restWindows<<min(p.fills, longerRests)
 		}
 	case p.rest > 0:
 		p.rest--
 	case waited == 0 || moved < rate*3/4:
-	case p.wasFull:
+	case p.fills > 0:
 		p.gained = rate*laterGrowth - Steady
 	default:
 		p.gained = rate*firstGrowth - Steady
@@ -47,7 +48,7 @@ func (p *path) step(moved Rate, waited time.Duration, diskQueue bool) {
 
 // limit returns the path's rate for a node that may go at speed times the steady pace, since it has few clients.
 func (p *path) limit(speed float64) Rate {
-	if p.wasFull {
+	if p.fills > 0 {
 		return (Steady + p.gained) * Rate(min(speed, 1/pathShare))
 	}
 	return max(Steady+p.gained, Steady*Rate(speed))
