@@ -127,9 +127,21 @@ func each(n int, do func(i int) error) (succeeded int, errs []error) {
 // Each value was its key's latest at some moment of the scan, but the scan as a
 // whole is not a snapshot.
 func (c *Client) Scan(ctx context.Context, start, end []byte, limit int) iter.Seq2[Pair, error] {
+	return c.scan(ctx, start, end, limit, false)
+}
+
+// ScanReverse is Scan from the last of those pairs to the first. So with a limit it yields the greatest keys.
+func (c *Client) ScanReverse(ctx context.Context, start, end []byte, limit int) iter.Seq2[Pair, error] {
+	return c.scan(ctx, start, end, limit, true)
+}
+
+func (c *Client) scan(ctx context.Context, start, end []byte, limit int, reverse bool) iter.Seq2[Pair, error] {
 	return func(yield func(Pair, error) bool) {
-		req := wire.Request{Op: wire.Scan, Key: start, End: end}
-		for seen := 0; len(end) == 0 || string(req.Key) < string(end); {
+		for start, end, seen := start, end, 0; len(end) == 0 || string(start) < string(end); {
+			req := wire.Request{Op: wire.Scan, Key: start, End: end}
+			if reverse {
+				req = wire.ScanBack(start, end)
+			}
 			if limit > 0 {
 				req.Limit = uint32(min(limit-seen, math.MaxInt32))
 			}
@@ -146,8 +158,11 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, limit int) iter.Se
 			}
 			if len(page.Resume) == 0 {
 				return
+			} else if reverse {
+				end = page.Resume
+			} else {
+				start = page.Resume
 			}
-			req.Key = page.Resume
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -17,7 +18,7 @@ import (
 
 func scanCommand() *cobra.Command {
 	var limit uint32
-	var skip bool
+	var skip, reverse bool
 	cmd := &cobra.Command{
 		Use:   "scan START END",
 		Short: "Print keys and values in order, from START up to but not including END",
@@ -28,16 +29,17 @@ An empty END means no bound. A scan across ranges is not one snapshot.
 
 A range that is unavailable ends the scan with an error. With --skip-unavailable
 the scan goes on, and names on standard error each span that it left out.`,
-		Example: "  drover scan user/ user0\n  drover scan '' '' --limit 10",
+		Example: "  drover scan user/ user0\n  drover scan '' '' --limit 10\n  drover scan event/ event0 --reverse --limit 1",
 		Args:    ArgCount(2),
 	}
 	cmd.Flags().Uint32Var(&limit, "limit", 0, "print at most `N` pairs")
+	cmd.Flags().BoolVar(&reverse, "reverse", false, "print the same keys from the last to the first")
 	// This gets what can be read out of a cluster that has lost ranges: in 6 s with 58 of 197 lost, and in 25 s with 1,516
 	// of 5,000. It is off because its output has holes. Turn it on to save data before a recovery. See journal/decisions/recover.md.
 	cmd.Flags().BoolVar(&skip, "skip-unavailable", false, "leave out the ranges that do not answer")
 	t := TargetFlags(cmd)
 	return dataCommandOn(t, cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
-		s := &scanner{client: c, out: bufio.NewWriter(os.Stdout), limit: int(limit)}
+		s := &scanner{client: c, out: bufio.NewWriter(os.Stdout), limit: int(limit), reverse: reverse}
 		if span := (ranges.Span{Start: args[0], End: args[1]}); skip {
 			err = s.printAvailable(ctx, t, span)
 		} else {
@@ -52,16 +54,25 @@ type scanner struct {
 	client         *client.Client
 	out            *bufio.Writer
 	limit, printed int
+	reverse        bool
 }
 
 // print prints the pairs of span. If it fails, it returns the part of span that it did not reach.
 func (s *scanner) print(ctx context.Context, span ranges.Span) (rest ranges.Span, err error) {
-	for pair, err := range s.client.Scan(ctx, []byte(span.Start), []byte(span.End), s.limit-s.printed) {
+	scan := s.client.Scan
+	if s.reverse {
+		scan = s.client.ScanReverse
+	}
+	for pair, err := range scan(ctx, []byte(span.Start), []byte(span.End), s.limit-s.printed) {
 		if err != nil {
 			return span, err
 		}
 		fmt.Fprintf(s.out, "%s\t%s\n", printable(string(pair.Key)), printable(string(pair.Value)))
-		span.Start = string(pair.Key) + "\x00"
+		if s.reverse {
+			span.End = string(pair.Key)
+		} else {
+			span.Start = string(pair.Key) + "\x00"
+		}
 		s.printed++
 	}
 	return span, nil
@@ -80,6 +91,9 @@ func (s *scanner) printAvailable(ctx context.Context, t *Target, span ranges.Spa
 	}
 	parts := divide(span, list)
 	s.tryLeaderless(ctx, parts)
+	if s.reverse {
+		slices.Reverse(parts)
+	}
 	for _, part := range parts {
 		if s.limit > 0 && s.printed == s.limit {
 			break

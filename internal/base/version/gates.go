@@ -30,6 +30,9 @@ const (
 	// Transactions is wire.Commit and the ops, entries and records that follow from it, and the flags wire.ReturnVersion and wire.Watch.
 	Transactions = V0_3
 
+	// ReverseScans is the flag wire.Reverse.
+	ReverseScans = V0_3
+
 	// CreditByKind has a node grant reads and large writes credit of their own, and a client book room for a large write.
 	// It is used on any connection whose two programs are of this version.
 	CreditByKind = V0_3

@@ -42,7 +42,7 @@ func DigestOf(value []byte) Digest {
 const AsSeen = 2
 
 // Flags are the options that are either on or off.
-type Flags uint16
+type Flags uint32
 
 const (
 	// KeepTTL has a put leave the key's time to live as it is. Increment and Append always do.
@@ -91,6 +91,9 @@ const (
 	// PastGate says that the sender has heard of version.Transactions, which the receiver may not have yet.
 	PastGate
 
+	// Reverse has a Scan go down from its Key through its End, both included. See ScanBack.
+	Reverse
+
 	flagLimit
 )
 
@@ -115,7 +118,7 @@ func (o Options) check(op Op) error {
 	case Commit, Evaluate:
 		allowed = PastGate
 	case Scan:
-		allowed = KeysOnly
+		allowed = KeysOnly | Reverse | PastGate
 	case OrderedGet:
 		allowed = ReturnTTL
 	case Put, PutIfAbsent, PutIfPresent, CompareAndSet:

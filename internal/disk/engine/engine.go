@@ -69,6 +69,9 @@ type Engine interface {
 	// last only for the visit. Any goroutine may call it.
 	Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error
 
+	// ScanBack is Scan from the last pair to the first.
+	ScanBack(space Space, span ranges.Span, visit func(key, value []byte) bool) error
+
 	// ScanCached is Scan for a caller that must not wait. It gives up if the scan is long,
 	// or needs a value that is large or not in memory. The caller must then discard what
 	// it has been shown.

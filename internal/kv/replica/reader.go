@@ -104,7 +104,7 @@ func (r *Reader) TryVersion(req *wire.Request, buf []byte, now clock.Time) (wire
 // TryScan is TryGet for a Scan, which it serves only if the page fits into buf.
 func (r *Reader) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Response, Lookup) {
 	l := r.leaseFor(req.Key, now, req.Voucher)
-	if l == nil {
+	if l == nil || req.Options.Has(wire.Reverse) { // The loop has its gate.
 		return wire.Response{}, Unleased
 	}
 	page, fits := newScanPage(l, r.locks.Load(), r.readClock(l, now), req, buf), true
@@ -126,7 +126,7 @@ func (r *Reader) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Re
 func (r *Reader) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error) {
 	now := r.env.Clock()
 	l := r.leaseFor(req.Key, now, req.Voucher)
-	if l == nil || req.Options.Has(wire.Watch) || req.Options.Has(wire.ReturnVersion) && r.counted.Load() == 0 {
+	if l == nil || req.Options.Has(wire.Watch|wire.Reverse) || req.Options.Has(wire.ReturnVersion) && r.counted.Load() == 0 {
 		return wire.Response{}, false, nil
 	}
 	resp, lookup, err := r.read(l, req, buf, now)
@@ -177,11 +177,14 @@ func (r *Reader) finishRead(l *lease, key []byte) bool {
 // read fetches from storage what l has allowed, for a request that had arrived by now.
 // It returns Found if it has a response, whatever that says.
 func (r *Reader) read(l *lease, req *wire.Request, buf []byte, now clock.Time) (resp wire.Response, _ Lookup, err error) {
-	at, isOverdue := r.readClock(l, now), false
+	at, isOverdue, counted := r.readClock(l, now), false, req.Key
 	if req.Op == wire.Scan {
 		page := newScanPage(l, r.locks.Load(), at, req, buf)
 		switch {
 		case page.isEmpty():
+		case page.reverse:
+			err = r.env.Engine.ScanBack(l.space, page.span, page.add)
+			counted = []byte(page.span.Start) // Its Key is too long to split a range at.
 		case page.keysOnly && !l.marked: // No value can hold a deadline, so none is fetched.
 			err = r.env.Engine.Measure(l.space, page.span, func(key []byte, _ int) bool { return page.add(key, nil) })
 		default:
@@ -198,7 +201,7 @@ func (r *Reader) read(l *lease, req *wire.Request, buf []byte, now clock.Time) (
 	switch {
 	case err == nil && isOverdue:
 		return wire.Response{}, overdue, nil
-	case err != nil || !r.finishRead(l, req.Key):
+	case err != nil || !r.finishRead(l, counted):
 		return wire.Response{}, Unleased, err
 	}
 	return resp, Found, nil

@@ -25,6 +25,7 @@ type scanPage struct {
 
 	withTTLs bool // See wire.ReturnTTL.
 	keysOnly bool
+	reverse  bool
 	at       readClock
 	overdue  bool // It has met an overdue key, and is of no use.
 }
@@ -32,6 +33,10 @@ type scanPage struct {
 func newScanPage(l *lease, locks *intent.Locks, at readClock, req *wire.Request, buf []byte) *scanPage {
 	p := &scanPage{at: at, span: ranges.Span{Start: string(req.Key), End: string(req.End)}, limit: int(req.Limit), free: buf[:0]}
 	p.withTTLs, p.keysOnly = req.Options.Has(wire.ReturnTTL), req.Options.Has(wire.KeysOnly)
+	if req.Options.Has(wire.Reverse) {
+		p.turnBack(l, locks, req)
+		return p
+	}
 	if len(l.end) > 0 && (p.span.End == "" || string(l.end) < p.span.End) {
 		p.span.End, p.resp.Resume = string(l.end), bytes.Clone(l.end)
 	}
@@ -42,6 +47,17 @@ func newScanPage(l *lease, locks *intent.Locks, at readClock, req *wire.Request,
 	return p
 }
 
+// turnBack bounds the page of a wire.ScanBack.
+func (p *scanPage) turnBack(l *lease, locks *intent.Locks, req *wire.Request) {
+	p.reverse, p.span = true, ranges.Span{Start: max(string(req.End), string(l.start)), End: string(req.Key) + "\x00"}
+	if locked, found := locks.Before(string(req.Key)); found && !mutant.On("reverse-scan-passes-a-lock") {
+		p.span.Start = max(p.span.Start, locked+"\x00")
+	}
+	if p.span.Start != string(req.End) {
+		p.resp.Resume = []byte(p.span.Start)
+	}
+}
+
 func (p *scanPage) isEmpty() bool { return p.span.End != "" && p.span.End <= p.span.Start }
 
 func (p *scanPage) hasRoom(key, value []byte) bool { return len(key)+len(value) <= cap(p.free) }
@@ -50,6 +66,9 @@ func (p *scanPage) hasRoom(key, value []byte) bool { return len(key)+len(value) 
 func (p *scanPage) add(key, stored []byte) bool {
 	if p.bytes >= wire.ScanPageBytes || (p.limit > 0 && len(p.resp.Pairs) == p.limit) {
 		p.resp.Resume = bytes.Clone(key)
+		if p.reverse {
+			p.resp.Resume = append(p.resp.Resume, 0)
+		}
 		return false
 	}
 	value, ttl, lookup := p.at.open(stored)

@@ -12,10 +12,15 @@ import (
 
 var errNoCluster = errors.New("this node has yet to join a cluster")
 
-// unfinishedUpgrade returns why there can be no transactions yet, or nil. A node that knows no version must not take its cluster for an old one.
+// unfinishedUpgrade returns why there can be no transactions yet, or nil.
 func (s *server) unfinishedUpgrade() error {
+	return s.lacks(version.Transactions, "a transaction or a script")
+}
+
+// lacks is version.Require, for a node that may know no version. That must not take its cluster for an old one.
+func (s *server) lacks(gate version.Version, feature string) error {
 	if cluster := s.Cluster.ClusterVersion(); cluster != 0 {
-		return cluster.Require(version.Transactions, "a transaction or a script")
+		return cluster.Require(gate, feature)
 	}
 	return errNoCluster
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/together"
 )
@@ -13,6 +14,7 @@ import (
 type scan struct {
 	start, end []byte // An empty end is no bound.
 	limit      int    // The most keys to read.
+	reverse    bool
 
 	pattern pattern // Picks the keys that SCAN and KEYS return.
 	cursor  uint64  // The cursor that SCAN was given, and once it has finished, the one that it returns.
@@ -26,21 +28,36 @@ func (s *scan) covers(key []byte) bool {
 	return bytes.Compare(s.start, key) <= 0 && (len(s.end) == 0 || bytes.Compare(key, s.end) < 0)
 }
 
-// pageFrom returns the request for the page that begins at a key.
+// pageFrom returns the request for the page that begins at a key, or in reverse, before it.
 func (s *scan) pageFrom(key []byte) wire.Request {
+	if s.reverse {
+		req := wire.ScanBack(s.start, key)
+		req.Limit, req.Options.Flags = uint32(s.limit-s.read), wire.Reverse|wire.PastGate
+		return req
+	}
 	return wire.Request{Op: wire.Scan, Key: key, End: s.end, Limit: uint32(s.limit - s.read)}
 }
 
 // goesOn reports whether the span has more keys after a page.
 func (s *scan) goesOn(page *wire.Response) bool { return len(page.Resume) > 0 && s.covers(page.Resume) }
 
-func buildRange(_ *conn, args [][]byte) *command {
-	s := &scan{start: args[0], end: args[1], limit: math.MaxInt32}
-	if len(args) > 2 {
-		if len(args) != 4 || !is(args[2], "LIMIT") {
-			return refusing(errSyntax + ": RANGE start end [LIMIT n]")
+func buildRange(c *conn, args [][]byte) *command {
+	s, options := &scan{start: args[0], end: args[1], limit: math.MaxInt32}, args[2:]
+	if n := len(options); n%2 == 1 && is(options[0], "REV") {
+		s.reverse, options = true, options[1:]
+	} else if n == 3 && is(options[2], "REV") {
+		s.reverse, options = true, options[:2]
+	}
+	if s.reverse {
+		if why := c.server.lacks(version.ReverseScans, "a scan in reverse"); why != nil {
+			return refusingFor("ERR", why)
 		}
-		limit, ok := parseInt(args[3])
+	}
+	if len(options) > 0 {
+		if len(options) != 2 || !is(options[0], "LIMIT") {
+			return refusing(errSyntax + ": RANGE start end [REV] [LIMIT n]")
+		}
+		limit, ok := parseInt(options[1])
 		if !ok || limit < 0 {
 			return refusing(errNoInteger)
 		}
@@ -57,7 +74,9 @@ func buildRange(_ *conn, args [][]byte) *command {
 
 // startScan must be called without the lock.
 func (p *pipeline) startScan(c *command) {
-	if c.shape == pairList {
+	if c.scan.reverse {
+		p.startPage(c, c.scan.end)
+	} else if c.shape == pairList {
 		p.startPage(c, c.scan.start)
 	} else {
 		go p.walk(c)

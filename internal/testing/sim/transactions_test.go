@@ -94,9 +94,13 @@ func (s *script) watchKey(a args) {
 	s.watches[a.words[0]] = s.ask(wire.Request{Op: wire.Get, Key: []byte(a.words[0]), Options: wire.Options{Flags: wire.Watch}}).Number
 }
 
-// scanPage prints one page of a scan from a key.
+// scanPage prints one page of a scan from a key, or with "back", down to it.
 func (s *script) scanPage(a args) {
-	resp := s.ask(wire.Request{Op: wire.Scan, Key: []byte(a.words[0]), End: []byte("z")})
+	req := wire.Request{Op: wire.Scan, Key: []byte(a.words[0]), End: []byte("z")}
+	if slices.Contains(a.words, "back") {
+		req = wire.ScanBack(req.Key, req.End)
+	}
+	resp := s.ask(req)
 	s.printf("scan %s: %s %s, and goes on at %q", a.words[0], codeNames[resp.Code], resp.Pairs, resp.Resume)
 }
 

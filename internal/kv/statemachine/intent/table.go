@@ -105,6 +105,17 @@ func (l *Locks) After(key string) (next string) {
 	return next
 }
 
+// Before returns the last locked key that is less than key, if there is one.
+func (l *Locks) Before(key string) (last string, found bool) {
+	if l != nil {
+		l.byKey.Descend(key, func(locked string, _ *Intent) bool {
+			last, found = locked, locked < key
+			return !found
+		})
+	}
+	return last, found
+}
+
 // A Table is the part of a range's replicated state that is about transactions: the intents on its keys, and a commit record
 // for each intent, here or elsewhere, that it has committed as the home. A nil *Table is empty, and can only be read.
 //
