@@ -65,12 +65,11 @@ func whyBlocked(u api.Upgrade) string {
 	return strings.Join(reasons, "; ")
 }
 
-// FinishUpgrade implements api.Cluster, in four steps:
+// FinishUpgrade implements api.Cluster, in three steps:
 //
 //  1. It asks every node that is not removed for its version. A refusal here changes nothing.
 //  2. Each of them marks its data directory, so that no older binary will open it.
 //  3. The coordinator raises the version in the member list, unless that has gained a node since.
-//  4. It tells every node. Otherwise one could still carry out an MSET key by key, after the operator was told that those are atomic.
 //
 // So every member runs a new binary, and always will, before any writes a new format. A node that
 // goes back after step 1 fails step 2. A removed node that returns is marked or turned away by its
@@ -103,24 +102,6 @@ func (o *Operator) FinishUpgrade(ctx context.Context) (version.Version, error) {
 			return 0, err
 		}
 	}
-	if _, err := onPlanner(ctx, o.agent, callRaise, raise); err != nil {
-		return u.Target, err
-	}
-	return u.Target, o.tellOfRise(ctx, u)
-}
-
-func (o *Operator) tellOfRise(ctx context.Context, u api.Upgrade) error {
-	var calls errgroup.Group
-	for _, n := range u.Nodes {
-		if !n.Answers { // An earlier command has raised the version, and the node hears of that from its first peer.
-			continue
-		}
-		calls.Go(func() error {
-			if _, err := rpc.Call(ctx, o.agent.rpc, o.agent.peer(n.ID), callRisen, u.Target, plannerTimeout); err != nil {
-				return api.Errorf(api.Refused, "the cluster is at %v, but %v may not have heard of that: finish again (%v)", u.Target, n.ID, err)
-			}
-			return nil
-		})
-	}
-	return calls.Wait()
+	_, err = onPlanner(ctx, o.agent, callRaise, raise)
+	return u.Target, err
 }

@@ -62,7 +62,3 @@ func (a *Agent) markDirectory(_ context.Context, v version.Version) (rpc.None, e
 	}
 	return rpc.None{}, a.cfg.MarkDirectory(v)
 }
-
-func (a *Agent) hearOfRise(_ context.Context, v version.Version) (rpc.None, error) {
-	return rpc.None{}, a.LearnVersion(v)
-}
