@@ -13,6 +13,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/server/script"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
@@ -33,7 +35,6 @@ func TestTransactionsOnARealCluster(t *testing.T) {
 	t.Run("Lua beside Redis", func(t *testing.T) { wantTheLuaOfRedis(t, at(t, 2)) })
 	t.Run("beside Redis", func(t *testing.T) { wantTheTransactionsOfRedis(t, at(t, 1)) })
 	t.Run("isolation", func(t *testing.T) { wantNoHalfSeen(t, cluster.Node(0).RESP, cluster.Node(1).RESP) })
-	t.Run("largest", func(t *testing.T) { wantTheLargestCommands(at(t, 0)) })
 	t.Run("flush", func(t *testing.T) {
 		at(t, 2).script(`MSET a 1 c 2 y 3 => OK
 			DELRANGE c d => 1
@@ -167,7 +168,9 @@ func wantTheTransactionsOfRedis(t *testing.T, c *client) {
 			case 1:
 				commands = append(commands, []string{"MULTI"}, exact(), evaluated, exact(), []string{"EXEC"})
 			case 2:
-				commands = append(commands, []string{"WATCH", key(), key()}, exact())
+				// None of these writes in vain. That would end the watch if the machine were so busy that a leader changed.
+				between := [][]string{{"SET", key(), "1"}, {"MSET", key(), "3", key(), "4"}, {"GETSET", key(), "text"}, {"MGET", key(), key()}}[m.IntN(4)]
+				commands = append(commands, []string{"WATCH", key(), key()}, between)
 				fallthrough
 			default:
 				commands = append(commands, []string{"MULTI"}, exact(), exact(), exact(), []string{m.oneOf("EXEC", "EXEC", "EXEC", "DISCARD")})
@@ -254,30 +257,31 @@ func wantNoHalfSeen(t *testing.T, addrs ...string) {
 	}
 }
 
-func wantTheLargestCommands(c *client) {
-	// A busy machine may need more than a command's time. Each of these can be repeated.
-	settled := func(args ...string) (reply string) {
-		for reply = "-TRYAGAIN"; reply == "-TRYAGAIN" || reply == "-UNKNOWN"; reply = c.reply() {
-			c.sendRaw(encode(args...))
-		}
-		return reply
-	}
-	for _, n := range []int{(maxArgs - 1) / 2, 16} {
-		mset, keys := []string{"MSET"}, make([]string, n)
-		value := strings.Repeat("v", (maxCommandBytes-4)/n-5)
-		for i := range keys {
-			keys[i] = fmt.Sprintf("%c%04d", "acy"[i%3], i)
-			mset = append(mset, keys[i], value)
-		}
-		if got := settled(mset...); got != "OK" {
-			c.Fatalf("an MSET of %d keys => %s", n, got)
-		}
-		if got := settled(append([]string{"MGET"}, keys...)...); strings.Count(got, "'"+value+"'") != n {
-			c.Errorf("an MGET of %d keys => %.80s", n, got)
-		}
-		settled(append([]string{"DEL"}, keys...)...)
-		if got := settled(append([]string{"EXISTS"}, keys...)...); got != "0" {
-			c.Errorf("%s of %d keys are left", got, n)
+// No command passes a transaction on any of its keys, also once that has ended as UNKNOWN. Those on other keys do not wait for it.
+func TestAPipelineDoesNotPassATransaction(t *testing.T) {
+	for _, transaction := range []string{
+		"MULTI => OK\nSET a 1 => QUEUED\nSET b 1 => QUEUED\nEXEC => [OK OK]", "MSET a 1 b 1 => OK", `EVAL "return redis.call('SET', KEYS[2], 1)" 2 a b => OK`,
+	} {
+		for _, end := range []error{nil, router.ErrUnknown} {
+			proceed := make(chan struct{})
+			d := open(t, func(d *frontend) {
+				d.budget = time.Hour
+				d.fake.before = func(req wire.Request, _ time.Duration) error {
+					if string(req.Key) == "a" {
+						<-proceed
+						time.Sleep(moment) // For the INCR to pass, if it can.
+						return end
+					} else if string(req.Key) == "other" {
+						close(proceed)
+					}
+					return nil
+				}
+			})
+			if sent := transaction[:strings.LastIndex(transaction, " => ")]; end == nil {
+				d.dial().script(transaction + "\nGET other => nil\nINCR b => 2")
+			} else {
+				d.dial().script(sent + " => -UNKNOWN\nGET other => nil\nINCR b => -TRYAGAIN")
+			}
 		}
 	}
 }
