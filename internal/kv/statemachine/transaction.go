@@ -200,7 +200,7 @@ func (s *State) decide(w *Write, last session, values Values, b *engine.Batch) R
 		return Result{Code: wire.Invalid}
 	case intent.Failed:
 		result = Result{Code: wire.No, Number: int64(t.place)}
-		if d.Part.Tentative {
+		if d.Part.Tentative && !mutant.On("failed-run-remembered") {
 			return result
 		}
 		kept = result

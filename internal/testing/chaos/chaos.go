@@ -138,7 +138,7 @@ func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (er
 	if err := r.bootstrap(ctx); err != nil {
 		return err
 	}
-	r.load, err = startLoad(ctx, r.world, record, r.random(streamLoad))
+	r.load, err = startLoad(ctx, r.world, record, r.random(streamLoad), r.opts.UpgradeFrom != "")
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,7 @@ type load struct {
 		lastSeen atomic.Pointer[string]
 	}
 	transactions *txncheck.Workload
+	upgrading    bool // The cluster begins without them.
 
 	probes  []*probe
 	knocks  []*probe     // Their attempts overlap, and are added under mu.
@@ -82,8 +83,8 @@ type load struct {
 	refusals []refusal
 }
 
-func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.Rand) (*load, error) {
-	l := &load{world: w, record: record, transactions: txncheck.NewWorkload(transactionPrefixes)}
+func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.Rand, upgrading bool) (*load, error) {
+	l := &load{world: w, upgrading: upgrading, record: record, transactions: txncheck.NewWorkload(transactionPrefixes)}
 	for range goClients {
 		c, err := client.Dial(ctx, w.cluster.Addrs())
 		if err != nil {
@@ -119,7 +120,7 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 		l.probes = append(l.probes, p)
 		l.tasks.Go(func() { l.watch(ctx, running, p, l.native[i%goClients]) })
 	}
-	for i := range transactors {
+	for i := range transactors + slots {
 		l.tasks.Go(func() { l.keepTransacting(ctx, running, i) })
 	}
 	for i := range pipelinedKeys {

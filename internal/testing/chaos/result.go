@@ -48,14 +48,15 @@ type Result struct {
 	Evidence   string // The directory that the run left behind, if it did.
 	Upgraded   bool   // The run included an upgrade.
 
-	Faults, Ranges, Moves         int
-	Elections, JointElections     int
-	Answered, NotApplied, Unknown int
-	DirectReads, WithoutMajority  int
-	CutOffRefusals, SurgeWrites   int
-	ExpiredKeys, Transactions     int
-	LongSilences, HealthyStatuses int
-	LongestSilenceDespiteMajority time.Duration
+	Faults, Ranges, Moves             int
+	Elections, JointElections         int
+	Answered, NotApplied, Unknown     int
+	DirectReads, WithoutMajority      int
+	CutOffRefusals, SurgeWrites       int
+	ExpiredKeys, Transactions         int
+	RedisTransactions, RedisUndecided int
+	LongSilences, HealthyStatuses     int
+	LongestSilenceDespiteMajority     time.Duration
 }
 
 func (r Result) String() string {
@@ -65,7 +66,8 @@ func (r Result) String() string {
 	fmt.Fprintf(&b, "Requests: %d answered, %d not applied, %d unknown; %d read straight from a node, %d judged without a majority.\n",
 		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.WithoutMajority)
 	fmt.Fprintf(&b, "Refusals by a replica that was cut off from its majority: %d. Writes in a surge with no other fault: %d.\n", r.CutOffRefusals, r.SurgeWrites)
-	fmt.Fprintf(&b, "Keys that were seen to expire: %d. Transactions that committed: %d.\n", r.ExpiredKeys, r.Transactions)
+	fmt.Fprintf(&b, "Keys that were seen to expire: %d. Transactions that committed: %d, and %d through Redis, where %d ended as unknown.\n",
+		r.ExpiredKeys, r.Transactions, r.RedisTransactions, r.RedisUndecided)
 	fmt.Fprintf(&b, "Status said healthy %d times, which were held against %d silences of over %v.\n", r.HealthyStatuses, r.LongSilences, noticeWithin)
 	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
 	b.WriteString(r.Verdicts(Promises...))
@@ -81,7 +83,7 @@ func (r Result) judged(p Promise) bool {
 	case Expires:
 		return r.ExpiredKeys > 0
 	case Serializable:
-		return r.Transactions > 0
+		return r.Transactions > 0 && r.RedisTransactions > 0
 	case Refuses:
 		return r.WithoutMajority > 0
 	case StepsDown:

@@ -20,7 +20,7 @@ var (
 )
 
 const (
-	transactors        = 4
+	transactors        = 4 // In Go. Each Redis port has one more.
 	transactionSpacing = 40 * time.Millisecond
 )
 
@@ -30,17 +30,25 @@ func (l *load) keepTransacting(ctx, running context.Context, i int) {
 	for rng := rand.New(rand.NewPCG(uint64(i), 0)); clock.Sleep(running, between(rng, 0, transactionSpacing)); {
 		began := l.world.now()
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		if err := l.transactions.Send(ctx, l.native[i%goClients].Client, rng, l.world.now); err != nil {
+		if err := l.transact(ctx, i, rng); err != nil {
 			l.world.violate(Refuses, began, "a transaction failed with an error that is not retryable: %v", err)
 		}
 		cancel()
 	}
 }
 
+func (l *load) transact(ctx context.Context, i int, rng *rand.Rand) error {
+	if i < transactors {
+		return l.transactions.Send(ctx, l.native[i%goClients].Client, rng, l.world.now)
+	}
+	return l.transactions.SendToRedis(ctx, l.redis[i-transactors].Client, rng, l.world.now, l.upgrading)
+}
+
 func (r *run) judgeTransactions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, healTime)
 	defer cancel()
 	r.result.Transactions = r.load.transactions.Count(txncheck.Applied)
+	r.result.RedisTransactions, r.result.RedisUndecided = r.load.transactions.CountThroughRedis(txncheck.Applied), r.load.transactions.CountThroughRedis(txncheck.Unknown)
 	db, err := client.Dial(ctx, r.cluster.Addrs())
 	if err == nil {
 		defer db.Close()

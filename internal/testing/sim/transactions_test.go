@@ -80,6 +80,22 @@ func transacting(way txncheck.Way) func(*script, args) {
 	}
 }
 
+// scriptRun sends what one run of a script has come to, as package program does. Runs with the same "id=" are of
+// one request, and "reply=" is this run's. It takes "&" and "first-delayed=".
+func (s *script) scriptRun(a args) {
+	t, done := s.transaction(a), false
+	key := t.Request().Key
+	t.Tentative, t.Steps = true, append([]wire.Step{wire.Echo(key, []byte(a.named["reply"]))}, t.Steps...)
+	cl := s.informedClient(key)
+	cl.sessions[s.ledger.owner(key).id] = wire.WriteID{Session: wire.SessionID(a.number("id"))}
+	cl.firstDelay = duration(cmp.Or(a.named["first-delayed"], "0"))
+	cl.do(t.Request(), answerWithin, func(resp wire.Response) {
+		done = true
+		s.printf("run %s: %s %q", a.named["reply"], codeNames[resp.Code], wire.FindOutcome(resp.Value, 0).Value)
+	})
+	s.runUntil(wire.RetryWindow, func() bool { return done || slices.Contains(a.words, "&") && cl.asking == 0 })
+}
+
 // ask waits for the answer to a read.
 func (s *script) ask(req wire.Request) (resp *wire.Response) {
 	s.informedClient(req.Key).do(req, answerWithin, func(answer wire.Response) { resp = &answer })

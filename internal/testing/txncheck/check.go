@@ -40,6 +40,9 @@ type Record struct {
 	Call, Return time.Duration
 	Fate         Fate
 	Outcomes     []wire.Outcome // If it has Applied.
+
+	ThroughRedis bool
+	Behind       []byte // An element that was sent before this one append, in the same pipeline and for the same list.
 }
 
 // Answer takes a final response to a request for r.
@@ -103,6 +106,8 @@ func Check(records []Record, final map[string][]byte, accounts int) error {
 	return cmp.Or(c.findCycle(), c.checkBank(applied, accounts))
 }
 
+func (c *checker) endOf(key, element []byte) int { return c.ends[string(key)][string(element)] }
+
 // placeAppends finds each append in the final lists, and returns the records that have applied.
 func (c *checker) placeAppends() (applied []int, _ error) {
 	unclaimed := 0
@@ -120,7 +125,7 @@ func (c *checker) placeAppends() (applied []int, _ error) {
 	for i := range c.records {
 		r, found, missing := &c.records[i], 0, 0
 		for _, s := range r.Steps {
-			if end := c.ends[string(s.Key)][string(s.Value)]; s.Op == wire.Append && end != 0 {
+			if end := c.endOf(s.Key, s.Value); s.Op == wire.Append && end != 0 {
 				c.endedBy[string(s.Key)][end], c.movedBy[string(s.Key)][end-len(s.Value)] = i, i
 				found++
 			} else if s.Op == wire.Append {
@@ -128,6 +133,8 @@ func (c *checker) placeAppends() (applied []int, _ error) {
 			}
 		}
 		switch unclaimed -= found; {
+		case r.Behind != nil && found > 0 && c.endOf(r.Steps[0].Key, r.Behind) > c.endOf(r.Steps[0].Key, r.Steps[0].Value):
+			return nil, fmt.Errorf("%v has passed %s in its pipeline", r, r.Behind)
 		case found > 0 && missing > 0:
 			return nil, fmt.Errorf("%v is torn", r)
 		case missing > 0 && r.Fate == Applied:
@@ -167,7 +174,7 @@ func (c *checker) order(i int) error {
 		sound = sound && (isAccount(cond.Key) || saw(cond.Key, cond.Value, len(cond.Value)))
 	}
 	for n, s := range r.Steps {
-		if end := c.ends[string(s.Key)][string(s.Value)]; s.Op == wire.Append {
+		if end := c.endOf(s.Key, s.Value); s.Op == wire.Append {
 			sound = sound && saw(s.Key, c.final[string(s.Key)][:end-len(s.Value)], end) && (r.Outcomes == nil || r.Outcomes[n].Number == int64(end))
 		} else if s.Op == wire.Get && r.Outcomes != nil && !isAccount(s.Key) {
 			sound = sound && saw(s.Key, r.Outcomes[n].Value, len(r.Outcomes[n].Value))
@@ -231,10 +238,6 @@ func (c *checker) findCycle() error {
 }
 
 func (c *checker) checkBank(applied []int, accounts int) error {
-	balance := func(value []byte) int64 {
-		n, _ := strconv.ParseInt(string(value), 10, 64) // A missing account has nothing.
-		return n
-	}
 	expected := map[string]int64{}
 	for _, i := range applied {
 		r, read, total := &c.records[i], 0, int64(0)
@@ -257,4 +260,9 @@ func (c *checker) checkBank(applied []int, accounts int) error {
 		}
 	}
 	return nil
+}
+
+func balance(value []byte) int64 {
+	n, _ := strconv.ParseInt(string(value), 10, 64) // A missing account has nothing.
+	return n
 }

@@ -26,6 +26,8 @@ func record(fate Fate, call, ret time.Duration, steps ...string) Record {
 
 func TestCheckFindsEachAnomaly(t *testing.T) {
 	both := record(Applied, 1, 4, "a+1,", "b+2,")
+	behind := record(Unknown, 1, 2, "a+2,")
+	behind.Behind = []byte("1,")
 	for name, c := range map[string]struct {
 		a, b, complaint string
 		records         []Record
@@ -39,6 +41,7 @@ func TestCheckFindsEachAnomaly(t *testing.T) {
 		"stale":              {"1,", "2,", "must come before", []Record{both, record(Applied, 5, 6, "b=")}},
 		"half seen by gets":  {"1,", "2,", "must come before", []Record{record(Unknown, 0, 0, "a+1,", "b+2,"), record(Applied, 1, 2, "a=1,"), record(Applied, 3, 4, "b=")}},
 		"write skew":         {"1,", "2,", "must come before", []Record{record(Applied, 1, 2, "b=", "a+1,"), record(Applied, 1, 2, "a=", "b+2,")}},
+		"passed":             {"2,1,", "", "in its pipeline", []Record{record(Unknown, 1, 2, "a+1,"), behind}},
 		"dirty":              {"", "", "never was", []Record{record(Applied, 1, 2, "a=1,")}},
 		"money from nowhere": {"", "", "total of 1", []Record{record(Applied, 1, 2, "x:account=5", "y:account=-4")}},
 	} {

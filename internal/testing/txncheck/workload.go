@@ -71,6 +71,15 @@ func (w *Workload) anyAppend(r *rand.Rand) wire.Step {
 	return wire.Step{Op: wire.Append, Key: l.key, Value: fmt.Appendf(nil, "%d,", w.elements)}
 }
 
+// appendBehind returns a plain append that must not come before another on its list.
+func (w *Workload) appendBehind(first wire.Step) Record {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.elements++
+	step := wire.Step{Op: wire.Append, Key: first.Key, Value: fmt.Appendf(nil, "%d,", w.elements)}
+	return Record{Transaction: wire.Transaction{Steps: []wire.Step{step}}, Behind: first.Value}
+}
+
 // Draw returns the next transaction. Each that writes also appends, so the lists tell whether it has applied.
 func (w *Workload) Draw(r *rand.Rand) (t wire.Transaction, _ Way) {
 	w.mu.Lock()
@@ -143,11 +152,16 @@ func (w *Workload) Check(final map[string][]byte) error {
 }
 
 // Count returns how many transactions of several steps have met a fate.
-func (w *Workload) Count(fate Fate) (n int) {
+func (w *Workload) Count(fate Fate) int { return w.count(fate, false) }
+
+// CountThroughRedis is Count for those of SendToRedis, which that leaves out.
+func (w *Workload) CountThroughRedis(fate Fate) int { return w.count(fate, true) }
+
+func (w *Workload) count(fate Fate, throughRedis bool) (n int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i := range w.records {
-		if w.records[i].Fate == fate && len(w.records[i].Steps) > 1 {
+		if r := &w.records[i]; r.Fate == fate && len(r.Steps) > 1 && r.ThroughRedis == throughRedis {
 			n++
 		}
 	}

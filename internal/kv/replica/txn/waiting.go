@@ -151,7 +151,7 @@ func (w *waiting) reserve(tested []wire.Condition, failed bool) {
 
 func (w *waiting) isReserved(key []byte) bool {
 	until, reserved := w.reserved[string(key)]
-	return reserved && !w.Due(until)
+	return reserved && !w.Due(until) && !mutant.On("failed-run-reserves-nothing")
 }
 
 // lockOn returns what a write of key would meet at the end of the log: Sound, Conflict or Stuck.
