@@ -36,7 +36,7 @@ func TestNode(t *testing.T) {
 	t.Parallel()
 	const node = "node/node_modules/.bin/node"
 	need(t, node, "--version")
-	t.Log(run(t, node, "--test-force-exit", "--test", "node/clients.test.js"))
+	t.Log(run(t, node, "--test-force-exit", "--test", "node/clients.test.js", "node/locks.test.js"))
 }
 
 func TestPython(t *testing.T) {
@@ -44,6 +44,16 @@ func TestPython(t *testing.T) {
 	const python = "/usr/bin/python3" // The one that sees Debian's packages.
 	need(t, python, "-c", "import redis, django_redis, flask_caching")
 	t.Log(run(t, python, "clients.py", "-v"))
+}
+
+// TestCachesThatFlush is not parallel, since they empty the database. CI does not install them.
+func TestCachesThatFlush(t *testing.T) {
+	const python = "current/bin/python"
+	if _, err := os.Stat(python); err != nil {
+		t.Skip("it needs `install.sh all`")
+	}
+	t.Log(run(t, python, "current.py", "-v"))
+	run(t, "/usr/bin/ruby", "rails.rb")
 }
 
 func TestPHP(t *testing.T) {
