@@ -10,7 +10,7 @@ import (
 
 // This file keeps what release 0.2.0 did working until the cluster's upgrade is finished. The next release deletes it.
 
-var errNoCluster = errors.New("this node has yet to join a cluster")
+var errNoCluster = errors.New("this node is waiting to join a cluster")
 
 // unfinishedUpgrade returns why there can be no transactions yet, or nil.
 func (s *server) unfinishedUpgrade() error {
