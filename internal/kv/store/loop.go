@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
@@ -26,6 +27,10 @@ const (
 // another loop has claimed. So no loop waits for another's replicas, and a busy range or a thread that has lost its core
 // holds up one step's shards. The loops meet only for Store.tend. See journal/decisions/several-loops.md.
 type Loop struct {
+	// Exchange sends and receives. Turn calls it between steps if it lasts long, as it does on a node that is short of CPU. That
+	// would otherwise take all its peers for silent, and they it, and each of its ranges would add an election to the work. It may be nil.
+	Exchange func()
+
 	store *Store
 	now   clock.Time
 	first int // The shard at which its turns begin.
@@ -52,7 +57,7 @@ func (s *Store) Backlog() (turns int) {
 	for _, sh := range s.shards {
 		ready, appends = ready+int(sh.summary.ready.Load()), appends+int(sh.mailbox.appends.Load())
 	}
-	return max(ready, appends/appendsPerAdvance) / (len(s.shards) * s.advancesPerTurn)
+	return max(ready, appends/appendsPerAdvance) / ((len(s.shards) - 1) * s.advancesPerTurn)
 }
 
 // Turn is Loop.Turn, for a caller that needs only one loop.
@@ -60,7 +65,13 @@ func (s *Store) Turn() clock.Time { return s.soleLoop.Turn() }
 
 // Turn does the work that is due, and returns when to call it next at the latest. It is Begin, every Step, and End.
 func (l *Loop) Turn() clock.Time {
-	for l.Begin(); l.Step(); {
+	l.Begin()
+	for since := l.now; l.Step(); {
+		if l.Exchange != nil && l.now.Sub(since) > tendEvery {
+			l.Exchange()
+			l.stepSystem()
+			since = l.store.env.Now()
+		}
 	}
 	return l.End()
 }
@@ -115,6 +126,18 @@ func (l *Loop) Step() bool {
 	l.claimed = l.claimed[:0]
 	l.tendIfDue(0)
 	return true
+}
+
+// stepSystem gives the system range a step out of turn, and the sync that it may wait for.
+func (l *Loop) stepSystem() {
+	s := l.store
+	if sh := s.shardOf(ranges.SystemRange); sh.claim() {
+		l.claimed = append(l.claimed, sh)
+		s.scheduler.beside(l.turnClaimed)
+		l.claimed = l.claimed[:0]
+	}
+	l.tendIfDue(s.env.Now())
+	s.scheduler.beside(func() { s.groupCommit(s.env.Now(), false) })
 }
 
 func (l *Loop) turnClaimed() {

@@ -71,7 +71,13 @@ func newShard(s *Store, seed uint64) *shard {
 	return sh
 }
 
-func (s *Store) shardOf(id ranges.RangeID) *shard { return s.shards[uint64(id)%uint64(len(s.shards))] }
+// shardOf gives the system range the last shard to itself. It then advances in every turn, however many other replicas wait.
+func (s *Store) shardOf(id ranges.RangeID) *shard {
+	if id == ranges.SystemRange {
+		return s.shards[len(s.shards)-1]
+	}
+	return s.shards[uint64(id)%uint64(len(s.shards)-1)]
+}
 
 func (sh *shard) claim() bool { return sh.claimed.CompareAndSwap(false, true) }
 

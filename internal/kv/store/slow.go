@@ -43,7 +43,7 @@ func (s *Store) shed(now clock.Time) (next clock.Time) {
 	}
 	if now >= s.shedAt {
 		s.shedAt = now.Add(shedEvery)
-		s.each((*replica.Replica).LeaveIfHopeless)
+		s.walks.begin(0, (*replica.Replica).LeaveIfHopeless)
 	}
 	return s.shedAt
 }

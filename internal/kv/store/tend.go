@@ -141,7 +141,7 @@ func (s *Store) tend() {
 	now := s.refreshNow()
 	next := min(s.shed(now), s.tickLeftovers(now), s.histories.tick(now))
 	next = min(next, s.early.tick(now, s), s.tickWaiting(now), s.forwards.tick(now), s.tickCleanup(now), s.tickScans(now), s.tickDisk(now))
-	next = min(next, s.tickBacklogs(now))
+	next = min(next, s.tickBacklogs(now), s.walks.tick(now))
 	s.watchSessions()
 	s.node.Peers.Try(now, s.trials.start)
 	s.env.Narrow(s.node.Peers.Narrow(now), s.node.Peers.Troubled())

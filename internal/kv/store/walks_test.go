@@ -1,0 +1,75 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// crowded opens a store that has the system range, and so many others.
+func crowded(t *testing.T, count int) (*lone, *Store) {
+	l := newLone(t)
+	var keys []string
+	for i := 1; i < count; i++ {
+		keys = append(keys, fmt.Sprintf("%05d", i))
+	}
+	parts, err := ranges.InitialDescriptor(ranges.FirstRange, 1).Split(keys, ranges.FirstRange+1)
+	l.must(err)
+	for _, desc := range append(parts, ranges.InitialDescriptor(ranges.SystemRange, 1)) {
+		l.must(Bootstrap(l, desc))
+	}
+	s, err := l.open()
+	l.must(err)
+	return l, s
+}
+
+func TestAWalkTakesAStretchInEachTurnAndMissesNoNews(t *testing.T) {
+	const count, stretch = 2000, walkedPerAdvance * defaultAdvancesPerTurn
+	_, s := crowded(t, count)
+	var visited []ranges.RangeID
+	visit := func(r *replica.Replica) { visited = append(visited, r.Range()) }
+	s.walks.begin(7, visit)
+	if len(visited) != 1+stretch || visited[0] != ranges.SystemRange {
+		t.Fatalf("it began with %d replicas, from %v", len(visited), visited[0])
+	}
+	visited = nil
+	for range 10 {
+		s.walks.begin(7, visit)
+	}
+	for len(s.walks.open) > 0 {
+		before := len(visited)
+		s.walks.tick(1)
+		if len(visited)-before > stretch {
+			t.Fatalf("a stretch of %d", len(visited)-before)
+		}
+	}
+	if visits, each := len(visited), len(slices.Compact(slices.Sorted(slices.Values(visited)))); each != count+1 || visits > 2*count {
+		t.Errorf("%d visits reached %d replicas after the later news", visits, each)
+	}
+	visited = nil
+	s.walks.begin(7, visit)
+	for range count / stretch {
+		s.Turn()
+	}
+	if len(visited) != count+1 {
+		t.Errorf("the turns have visited %d", len(visited))
+	}
+}
+
+func TestTheSystemRangeWaitsBehindNoOther(t *testing.T) {
+	l, s := crowded(t, 2000)
+	for range 2000 {
+		s.scheduler.electionSlot(l.now, true)
+	}
+	if slot := s.shardOf(ranges.SystemRange).node.ElectionSlot(); slot > l.now {
+		t.Errorf("its election waits for %v", slot.Sub(l.now))
+	}
+	for id := range s.replicas {
+		if id != ranges.SystemRange && s.shardOf(id) == s.shardOf(ranges.SystemRange) {
+			t.Fatalf("it shares a turn's budget with %v", id)
+		}
+	}
+}
