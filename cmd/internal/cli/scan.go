@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,12 @@ func (s *scanner) printAvailable(ctx context.Context, t *Target, span ranges.Spa
 		return err
 	}
 	defer admin.Close()
-	list, err := Ask(ctx, func(ctx context.Context) ([]api.Range, error) { return admin.Ranges(ctx, api.RangeQuery{}) })
+	list, err := api.InPages(api.RangeQuery{From: new(api.Key(span.Start))}, func(page api.RangeQuery) ([]api.Range, error) {
+		if !span.Contains([]byte(*cmp.Or(page.From, new(api.Key(span.Start))))) {
+			return nil, nil
+		}
+		return Ask(ctx, func(ctx context.Context) ([]api.Range, error) { return admin.Ranges(ctx, page) })
+	})
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ type Remote struct {
 	Dial   api.Dialer // Opens a control connection to any node.
 	Client *client.Client
 	Show   func(Frame)
+	Cuts   int // If over one, Preload makes this many ranges for each that it fills.
 }
 
 // A Record is the file that Load or Watch leaves.
@@ -51,18 +52,24 @@ func (r Remote) Preload(ctx context.Context, layout workload.Layout, part worklo
 	}
 	w := r.watcher(ctx)
 	defer w.stop()
+	if part.Index == 0 && r.Cuts > 1 {
+		if err := w.cut(ctx, layout, r.Cuts); err != nil {
+			return err
+		}
+	}
 	if part.Index == 0 {
 		if err := w.layOut(ctx, layout); err != nil {
 			return err
 		}
 	}
 	w.stage("waiting for the ranges to spread")
+	wanted := layout.Ranges + (layout.Ranges-2)*max(r.Cuts-1, 0)
 	err = retry(ctx, timeout, func(ctx context.Context) error {
 		status, err := r.Admin.Status(ctx)
 		// Once another part is writing, the cluster may not be even again for long.
 		begun := slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.Bytes > mb })
-		if err == nil && (status.Ranges < layout.Ranges || !status.Even && !begun) {
-			err = fmt.Errorf("%d of %d ranges; %s", status.Ranges, layout.Ranges, status.Uneven)
+		if err == nil && (status.Ranges < wanted || !status.Even && !begun) {
+			err = fmt.Errorf("%d of %d ranges; %s", status.Ranges, wanted, status.Uneven)
 			w.waiting(err.Error())
 		}
 		return err

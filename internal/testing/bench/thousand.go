@@ -87,13 +87,18 @@ func (r *rig) cutFinely(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return r.cut(ctx, layout, thousandCuts)
+}
+
+// cut makes so many ranges for each of the layout's. All but one of them stay empty.
+func (w *watcher) cut(ctx context.Context, layout workload.Layout, cuts int) error {
 	keys := layout.SplitKeys()
 	for _, key := range keys[:len(keys)-1] { // The hot range stays whole.
-		for i := 1; i < thousandCuts; i++ {
+		for i := 1; i < cuts; i++ {
 			keys = append(keys, fmt.Sprintf("%s\x00%d", key, i))
 		}
 	}
-	return r.split(ctx, keys)
+	return w.split(ctx, keys)
 }
 
 // killPlanner does so when half of the moves are done, and starts its node again once they go on.

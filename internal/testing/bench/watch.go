@@ -59,12 +59,12 @@ const (
 
 // look returns a current view, trying for a while if the planner is changing.
 func (w *watcher) look(ctx context.Context) (v view, err error) {
-	err = retry(ctx, time.Minute, func(ctx context.Context) error {
-		v.status, err = w.admin.Status(ctx)
+	err = retry(ctx, time.Minute, func(attempt context.Context) error {
+		v.status, err = w.admin.Status(attempt)
 		if err != nil {
 			return err
 		}
-		v.ranges, err = w.admin.Ranges(ctx, api.RangeQuery{})
+		v.ranges, err = w.allRanges(ctx)
 		if err == nil && (v.status.Stale != "" || len(v.ranges) == 0) {
 			return fmt.Errorf("the cluster's view of itself is stale: %s", v.status.Stale)
 		}
@@ -72,6 +72,15 @@ func (w *watcher) look(ctx context.Context) (v view, err error) {
 	})
 	v.at = time.Now()
 	return v, err
+}
+
+// allRanges allows answerIn for each page.
+func (w *watcher) allRanges(ctx context.Context) ([]api.Range, error) {
+	return api.InPages(api.RangeQuery{}, func(page api.RangeQuery) ([]api.Range, error) {
+		ctx, cancel := context.WithTimeout(ctx, answerIn)
+		defer cancel()
+		return w.admin.Ranges(ctx, page)
+	})
 }
 
 // retry repeats try until it succeeds, or returns its last error.
@@ -123,7 +132,7 @@ func (w *watcher) awaitEven(ctx context.Context, g goal) (since view, first time
 		if busy != "" {
 			reason = busy
 		} else if time.Since(listed) >= listEvery(now.status.Ranges, holding) {
-			reason, listed = w.inspect(attempt, &now, g), time.Now()
+			reason, listed = w.inspect(ctx, &now, g), time.Now()
 		}
 		cancel()
 
@@ -187,10 +196,12 @@ func (w *watcher) glance(ctx context.Context, g goal) (v view, reason string) {
 // inspect completes v, and says why it is not even.
 func (w *watcher) inspect(ctx context.Context, v *view, g goal) (reason string) {
 	var err error
-	v.ranges, err = w.admin.Ranges(ctx, api.RangeQuery{})
+	v.ranges, err = w.allRanges(ctx)
 	if err != nil {
 		return err.Error()
 	}
+	ctx, cancel := context.WithTimeout(ctx, answerIn)
+	defer cancel()
 	// The status is taken again, as removed replicas may be garbage by now.
 	v.status, err = w.admin.Status(ctx)
 	if err != nil {
