@@ -57,6 +57,9 @@ const (
 
 	// DrainSets has one call to the planner name several nodes to drain.
 	DrainSets = V0_3
+
+	// ListedIPs has a node make sure that the member list has the addresses of its name.
+	ListedIPs = V0_3
 )
 
 // These formats are agreed in journal/decisions/formats-of-0.3.md, and nothing writes them yet.

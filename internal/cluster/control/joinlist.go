@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,6 +12,17 @@ import (
 
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 )
+
+// SomeOf returns all of a short list of addresses, and a random few of a long one. Some join lists name every member, and
+// nodes that start together would then all dial each other.
+func SomeOf(addrs []string) []string {
+	if len(addrs) <= randomPeers {
+		return addrs
+	}
+	addrs = slices.Clone(addrs)
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:randomPeers]
+}
 
 // A listed is one address that an entry of the join list stands for, and what it has answered.
 type listed struct {

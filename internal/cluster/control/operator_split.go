@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
@@ -191,20 +192,31 @@ func (s *splitter) round(ctx context.Context, keys []string) {
 	}
 	var leaders sync.WaitGroup
 	for leader, splits := range splits {
-		leaders.Go(func() {
-			for len(splits) > 0 {
-				n := 0
-				for size := 0; n < len(splits) && size < keysPerCall; n++ {
-					size += len(splits[n].Keys)
-				}
-				if !s.send(ctx, leader, splits[:n]) {
-					return
-				}
-				splits = splits[n:]
-			}
-		})
+		leaders.Go(func() { s.sendPaced(ctx, leader, splits) })
 	}
 	leaders.Wait()
+}
+
+func (s *splitter) sendPaced(ctx context.Context, leader ranges.NodeID, splits []rangeSplit) {
+	for most, rest := keysPerCall/8, time.Duration(0); len(splits) > 0 && clock.Sleep(ctx, rest); {
+		n, size, began := 0, 0, time.Now()
+		for ; n < len(splits) && size < most; n++ {
+			size += len(splits[n].Keys)
+		}
+		if !s.send(ctx, leader, splits[:n]) {
+			return
+		}
+		splits = splits[n:]
+		most, rest = paceSplits(size, time.Since(began))
+	}
+}
+
+// paceSplits returns how many keys a leader's next call may have, and how long to wait before it. A call lasts until the new ranges
+// have leaders and the planner knows them, and so is late if any of those nodes is behind. They then get as long again to catch up.
+func paceSplits(keys int, took time.Duration) (most int, rest time.Duration) {
+	const prompt = report.Interval / 2
+	most = int(time.Duration(keys) * prompt / max(took, prompt/2))
+	return min(max(most, 1), keysPerCall), max(took-prompt, 0)
 }
 
 // send reports whether the leader answered.
@@ -213,7 +225,7 @@ func (s *splitter) send(ctx context.Context, leader ranges.NodeID, splits []rang
 	for _, route := range result.routes {
 		s.agent.rangeMap.Merge(route)
 	}
-	s.agent.reporter.Publish(result.routes)
+	_ = s.agent.publish(ctx, result.routes) // It fails only with ctx.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.created += result.created

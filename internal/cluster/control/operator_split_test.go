@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -57,5 +59,26 @@ func TestEachStageOfASplitRefinesTheLastIntoEqualParts(t *testing.T) {
 	}
 	if few := keys[:3]; !slices.Equal(dividers(few, 257), few) {
 		t.Error("a few keys are not all used")
+	}
+}
+
+func TestSplitsSlowDownForALeaderThatIsBehind(t *testing.T) {
+	for perKey, want := range map[time.Duration]int{10 * time.Microsecond: keysPerCall, 10 * time.Millisecond: 50} {
+		synctest.Test(t, func(t *testing.T) {
+			a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
+			a.rpc.Identify(1, 1)
+			a.reporter.Failed(reporter.Draft{Began: 1}) // There is no planner to wait for.
+			var sizes []int
+			rpc.Handle(a.rpc, callSplit, func(_ context.Context, splits []rangeSplit) (splitOutcome, error) {
+				sizes = append(sizes, len(splits))
+				time.Sleep(perKey * time.Duration(len(splits)))
+				return splitOutcome{created: len(splits)}, nil
+			})
+			s := splitter{agent: a}
+			s.sendPaced(t.Context(), 1, slices.Repeat([]rangeSplit{{Keys: []api.Key{"k"}}}, 5000))
+			if s.created != 5000 || slices.Max(sizes[1:]) != want {
+				t.Errorf("at %v a key, %d ranges were made in calls of %v", perKey, s.created, sizes)
+			}
+		})
 	}
 }

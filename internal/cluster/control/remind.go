@@ -80,7 +80,7 @@ func (a *Agent) mayBeBehind(shared bool) (addrs []string) {
 		most = fewPeers
 	}
 	addrs = addrs[:min(most, len(addrs))]
-	for _, addr := range a.cfg.Join {
+	for _, addr := range SomeOf(a.cfg.Join) {
 		if !slices.ContainsFunc(r.Members, func(m membership.Member) bool { return m.Addr == addr }) {
 			addrs = append(addrs, addr)
 		}

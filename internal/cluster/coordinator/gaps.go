@@ -40,9 +40,11 @@ func (c *Coordinator) gaps(now clock.Time) ranges.Spans {
 		}
 	}
 	var held []ranges.Span
-	for _, id := range c.RangeMap.IDs("") {
-		if r, known := c.planner.Report(id); known {
-			held = append(held, r.Desc.Span)
+	for ids := range c.RangeMap.IDs("") {
+		for _, id := range ids {
+			if r, known := c.planner.Report(id); known {
+				held = append(held, r.Desc.Span)
+			}
 		}
 	}
 	for _, split := range c.splits {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/mutant"
@@ -112,25 +114,47 @@ type outage struct {
 type outages struct {
 	byRange  map[ranges.RangeID]outage
 	byLeader map[ranges.NodeID]map[ranges.RangeID]struct{}
+
+	graced    *btree.BTreeG[graceEnd] // Those of which the planner has not been told. See endGraces.
+	inherited int                     // How many of those are.
+}
+
+type graceEnd struct {
+	at clock.Time
+	id ranges.RangeID
 }
 
 func newOutages() outages {
-	return outages{map[ranges.RangeID]outage{}, map[ranges.NodeID]map[ranges.RangeID]struct{}{}}
+	sooner := func(a, b graceEnd) bool { return a.at < b.at || a.at == b.at && a.id < b.id }
+	return outages{byRange: map[ranges.RangeID]outage{}, byLeader: map[ranges.NodeID]map[ranges.RangeID]struct{}{}, graced: btree.NewBTreeG(sooner)}
 }
 
-func (all outages) set(id ranges.RangeID, o outage) {
+func (all *outages) set(id ranges.RangeID, o outage) {
 	all.end(id)
 	if all.byLeader[o.leader] == nil {
 		all.byLeader[o.leader] = map[ranges.RangeID]struct{}{}
 	}
 	all.byRange[id], all.byLeader[o.leader][id] = o, struct{}{}
+	all.graced.Set(graceEnd{o.since.Add(o.grace), id})
+	if o.inherited {
+		all.inherited++
+	}
 }
 
-func (all outages) end(id ranges.RangeID) {
+func (all *outages) endGrace(id ranges.RangeID) {
+	o := all.byRange[id]
+	_, graced := all.graced.Delete(graceEnd{o.since.Add(o.grace), id})
+	if graced && o.inherited {
+		all.inherited--
+	}
+}
+
+func (all *outages) end(id ranges.RangeID) {
 	o, known := all.byRange[id]
 	if !known {
 		return
 	}
+	all.endGrace(id)
 	delete(all.byRange, id)
 	delete(all.byLeader[o.leader], id)
 	if len(all.byLeader[o.leader]) == 0 {
@@ -176,6 +200,14 @@ func (c *Coordinator) noteElection(now clock.Time, route ranges.Route) {
 func (c *Coordinator) out(now clock.Time, id ranges.RangeID) bool {
 	o, known := c.outages.byRange[id]
 	return known && now.Sub(o.since) >= o.grace
+}
+
+// endGraces tells the planner of the ranges that have come to be out, so that it can keep count.
+func (c *Coordinator) endGraces(now clock.Time) {
+	for first, some := c.outages.graced.Min(); some && first.at <= now; first, some = c.outages.graced.Min() {
+		c.outages.endGrace(first.id)
+		c.planner.SetOut(first.id, true)
+	}
 }
 
 // leadsOutage reports whether a node is the last known leader of a range that is out.

@@ -1,8 +1,11 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -137,5 +140,60 @@ func TestANewPlannerTakesSurveysInTurnsAndMovesMeanwhile(t *testing.T) {
 	}
 	if len(told) != nodes+10 || firstMove == 0 || firstMove > suspectAfter+report.Interval {
 		t.Errorf("the planner was warm after asking %d nodes, and ordered its first move after %v", len(told), firstMove)
+	}
+}
+
+func TestANewPlannerAnswersWhileItReadsALargeMap(t *testing.T) {
+	const count = surveyReplicas + 1000
+	_, all := surveys(4, count)
+	list := membership.Alone(7, membership.Member{ID: 1, Token: 1})
+	r := &rig{t: t, now: clock.Time(time.Hour), stored: map[string][]byte{}}
+	var err error
+	r.Coordinator, err = Start(t.Context(), Config{Self: 1, Env: env{r}, RangeMap: all, History: new(History), Log: slog.New(slog.DiscardHandler), MemberList: list})
+	r.must(err)
+	in := report.Report{Node: 1, Run: 1, RangeMap: rangemap.SystemOnly()}
+	if told := r.Report(in).Tenure; told != 0 || r.planner.Complete() {
+		t.Errorf("at its start it has read %d ranges, and asks for a survey: %v", r.planner.Summary().Ranges, told != 0)
+	}
+	r.now = r.now.Add(2 * surveyTime)
+	r.Plan()
+	if told := r.Report(in).Tenure; r.warm || told == 0 || !r.planner.Complete() {
+		t.Errorf("after a pass it has read %d ranges, asks for a survey: %v, and is warm: %v", r.planner.Summary().Ranges, told != 0, r.warm)
+	}
+}
+
+func TestNodesThatJoinTogetherShareOneChange(t *testing.T) {
+	const nodes = 20
+	var (
+		js      joins
+		joining sync.WaitGroup
+		list    membership.List
+		updates int
+	)
+	refused := errors.New("refused")
+	js.turn.Lock() // An earlier change is under way.
+	for i := range nodes {
+		joining.Go(func() {
+			err := js.enter(func(r *membership.List) error {
+				if i == 0 {
+					return refused
+				}
+				r.NextNode++
+				return nil
+			}, func(all listChange) error { updates++; return all(&list) })
+			if (err == refused) != (i == 0) {
+				t.Errorf("node %d: %v", i, err)
+			}
+		})
+	}
+	for waiting := 0; waiting < nodes; runtime.Gosched() {
+		js.mu.Lock()
+		waiting = len(js.waiting)
+		js.mu.Unlock()
+	}
+	js.turn.Unlock()
+	joining.Wait()
+	if updates != 1 || list.NextNode != nodes-1 {
+		t.Errorf("%d changes entered %d nodes", updates, list.NextNode)
 	}
 }

@@ -47,6 +47,9 @@ type Member struct {
 	Token Token         `json:"token"`
 	Contact
 
+	// IPs stand in for the name in Addr while no name server answers. A planner of 0.2.0 drops them, so each node has its own entered after the upgrade.
+	IPs IPs `json:"ips,omitempty"`
+
 	// Dead says that its replicas are to be replaced: it was silent for too
 	// long, or another store has its address. It ends when the store registers
 	// again, since an intact disk may be a range's only way back to a majority.
@@ -152,7 +155,9 @@ func (r *List) Register(token Token, contact Contact) ranges.NodeID {
 	}
 	for i := range r.Members {
 		if m := &r.Members[i]; m.ID == known.ID {
-			m.Successor = m.Successor && m.Addr == contact.Addr
+			if m.Addr != contact.Addr {
+				m.Successor, m.IPs = false, ""
+			}
 			m.Contact, m.Dead, m.Displaced = contact, m.Retired, false
 			m.Removed = m.Removed && m.Leaving()
 		} else if m.Addr == contact.Addr {

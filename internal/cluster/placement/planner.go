@@ -80,7 +80,7 @@ type Planner struct {
 
 	running, reserved, transfers int // Pending moves, follow-up moves, and pending leadership transfers.
 	unavailable, underReplicated int
-	unhealed                     int
+	unhealed, out                int
 	unjudged                     int
 	done                         int
 	mostLacking                  Fractions // The most that nodes have lacked since the moves under way began.
@@ -175,6 +175,13 @@ func (p *Planner) SetRoute(now clock.Time, r ranges.Route) {
 	p.now = now
 	ri := p.rangeInfo(r.Desc.ID)
 	p.change(ri, func() { p.learn(now, ri, r) })
+}
+
+// SetOut says whether a range that the planner knows commits nothing. That changes only the Summary.
+func (p *Planner) SetOut(id ranges.RangeID, out bool) {
+	ri := p.ranges[id]
+	ri.out = out
+	recount(&p.out, &ri.onlyOut, out && !ri.unavailable)
 }
 
 func (p *Planner) rangeInfo(id ranges.RangeID) *rangeInfo {

@@ -47,7 +47,8 @@ type rangeInfo struct {
 	restUntil clock.Time // No operation for the sake of balance before this.
 
 	unavailable, underReplicated bool  // As counted in the Summary.
-	unhealed                     bool  // Likewise.
+	unhealed, onlyOut            bool  // Likewise.
+	out                          bool  // See SetOut.
 	crowding, exposure           uint8 // As counted in Planner.crowded and Planner.exposed, or zero.
 	queue                        queueID
 	element                      *list.Element

@@ -12,6 +12,7 @@
 package rangemap
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -217,29 +218,54 @@ func (m *Map) FromWithin(key []byte, limit, bytes int) []ranges.Route {
 	return routes
 }
 
-// IDs returns the ID of the user range that holds a key and those of all later ones, in key order, at a fraction of All's cost.
-func (m *Map) IDs(from string) (ids []ranges.RangeID) {
-	if route, holds := m.Lookup([]byte(from)); holds {
-		from = route.Desc.Span.Start
-	}
+// Stretch returns up to limit routes that start at from or later, and where the next one starts. That is empty after the last.
+func (m *Map) Stretch(from string, limit int) (routes []ranges.Route, next string) {
+	next = m.visit(from, limit, func(p *page, i int) { routes = append(routes, p.route(i)) })
+	return routes, next
+}
+
+// visit is Stretch without the decoding.
+func (m *Map) visit(from string, limit int, f func(p *page, slot int)) (next string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for p, i := range m.changed(from, 0) {
-		ids = append(ids, codec.Uint[ranges.RangeID](codec.NewReader(p.encoded(i))))
+		if limit == 0 {
+			return string(p.start(i))
+		}
+		f(p, i)
+		limit--
 	}
-	return ids
+	return ""
+}
+
+// stretchRoutes is how many routes a walk of the map reads while it holds the lock.
+const stretchRoutes = 1024
+
+// IDs yields the ID of the user range that holds a key and those of all later ones, in key order and a stretch
+// at a time. It is like All, at a fraction of the cost.
+func (m *Map) IDs(from string) iter.Seq[[]ranges.RangeID] {
+	if route, holds := m.Lookup([]byte(from)); holds {
+		from = route.Desc.Span.Start
+	}
+	return func(yield func([]ranges.RangeID) bool) {
+		for next, more := from, true; more; {
+			ids := make([]ranges.RangeID, 0, stretchRoutes)
+			next = m.visit(next, stretchRoutes, func(p *page, i int) { ids = append(ids, codec.Uint[ranges.RangeID](codec.NewReader(p.encoded(i)))) })
+			more = yield(ids) && next != ""
+		}
+	}
 }
 
 // All yields every user range's route once, in key order. It holds no lock
 // while it yields, so it shows some of the changes made meanwhile.
 func (m *Map) All(yield func(ranges.Route) bool) {
-	const batch = 512
-	for routes, seen := m.From(nil, batch), 0; len(routes) > seen; seen = 1 {
-		for _, route := range routes[seen:] {
+	for next, more := "", true; more; more = next != "" {
+		var routes []ranges.Route
+		routes, next = m.Stretch(next, stretchRoutes)
+		for _, route := range routes {
 			if !yield(route) {
 				return
 			}
 		}
-		routes = m.From([]byte(routes[len(routes)-1].Desc.Span.Start), batch)
 	}
 }

@@ -87,7 +87,7 @@ func TestFeedConvergesWhileTheSourceChanges(t *testing.T) {
 	if len(want) != source.Len() || !reflect.DeepEqual(slices.Collect(copied.All), want) {
 		t.Fatalf("the copy has %d routes, and differs from the source's %d", copied.Len(), source.Len())
 	}
-	if !slices.EqualFunc(copied.IDs(""), want, func(id ranges.RangeID, r ranges.Route) bool { return id == r.Desc.ID }) {
+	if !slices.EqualFunc(slices.Concat(slices.Collect(copied.IDs(""))...), want, func(id ranges.RangeID, r ranges.Route) bool { return id == r.Desc.ID }) {
 		t.Error("IDs and All disagree")
 	}
 	source.Merge(ranges.Route{Desc: parts[7], Leader: 1, Term: 9000})

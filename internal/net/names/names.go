@@ -31,6 +31,7 @@ type Book struct {
 
 	mu      sync.Mutex
 	known   map[string][]netip.Addr
+	hearsay map[string][]netip.Addr // See Suggest.
 	running map[string]*query
 }
 
@@ -42,7 +43,7 @@ type query struct {
 
 // NewBook returns an empty one.
 func NewBook(resolve func(ctx context.Context, network, host string) ([]netip.Addr, error)) *Book {
-	return &Book{resolve: resolve, known: map[string][]netip.Addr{}, running: map[string]*query{}}
+	return &Book{resolve: resolve, known: map[string][]netip.Addr{}, hearsay: map[string][]netip.Addr{}, running: map[string]*query{}}
 }
 
 // LookUp returns at least one address of host, or a *net.DNSError. The query outlasts ctx, so that a later call gains from it.
@@ -80,7 +81,7 @@ func (b *Book) LookAhead(ctx context.Context, addrs iter.Seq[string], changed <-
 				continue
 			}
 			host, _, _ := net.SplitHostPort(addr) // A dial reports a bad one.
-			if _, err := netip.ParseAddr(host); err == nil || host == "" || b.last(host) != nil {
+			if _, err := netip.ParseAddr(host); err == nil || host == "" || b.knows(host) {
 				answered[addr] = true
 				continue
 			}
@@ -102,9 +103,25 @@ func (b *Book) LookAhead(ctx context.Context, addrs iter.Seq[string], changed <-
 	}
 }
 
+// Suggest gives the addresses that another machine has found for host. They serve until this one has had an answer of its own.
+func (b *Book) Suggest(host string, ips []netip.Addr) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hearsay[host] = ips
+}
+
+func (b *Book) knows(host string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.known[host] != nil
+}
+
 func (b *Book) last(host string) []netip.Addr {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.known[host] == nil {
+		return slices.Clone(b.hearsay[host])
+	}
 	return slices.Clone(b.known[host])
 }
 
@@ -129,6 +146,7 @@ func (b *Book) run(host string, q *query) {
 	q.err = err
 	if failure, ok := errors.AsType[*net.DNSError](err); ok && failure.IsNotFound {
 		delete(b.known, host)
+		delete(b.hearsay, host)
 	} else if err == nil {
 		b.known[host] = ips
 	}

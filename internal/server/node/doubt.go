@@ -35,10 +35,15 @@ func (h *storeHost) watchDoubt(ctx context.Context) {
 		voters []store.DoubtedVoter
 	}
 	began := time.Now()
-	movedAt, pause := began, doubtInterval
+	movedAt, readMapAt, pause := began, began, doubtInterval
 	for h.doubt.Load() != nil && clock.Sleep(ctx, pause) {
 		before := h.doubt.Load()
-		here, all := h.control.RangesHere()
+		var here []*ranges.Descriptor
+		var all bool
+		if now := time.Now(); now.After(readMapAt) {
+			here, all = h.control.RangesHere()
+			readMapAt = now.Add(20 * time.Since(now)) // A million routes take a fifth of a second.
+		}
 		seen, answered := ask(h, health.Limit, func(s *store.Store) look { return look{all && s.EndDoubt(here...), s.DoubtedVoters()} })
 		if seen.ended {
 			h.cfg.Log.Info("the doubt about this node's disk has ended", "after", time.Since(began).Round(time.Millisecond))

@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/net/effort"
@@ -37,7 +38,7 @@ var errTwin = fmt.Errorf("%w: its store is already running", identity.ErrOutdate
 func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) error {
 	id := inc.dir.Identity()
 	retryable := map[string]bool{} // Whether each address is worth a second try.
-	for _, addr := range inc.cfg.Join {
+	for _, addr := range control.SomeOf(inc.cfg.Join) {
 		retryable[addr] = false
 	}
 	if id.Addr != "" {
