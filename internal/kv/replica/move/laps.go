@@ -23,6 +23,7 @@ type laps struct {
 	began  clock.Time
 	prompt int           // How many in a row.
 	last   time.Duration // What the one before took.
+	level  int           // How many in a row have been little longer than the one before, and at most a few promptLaps.
 }
 
 // timeFollowers ends the laps that are complete or overdue.
@@ -38,7 +39,10 @@ func (m *Mover) timeFollowers(now clock.Time) {
 			if took > max(promptLap/2, l.last*3/2) {
 				l.prompt = -1 // It is losing ground. Its first laps are short only because it began level.
 			}
-			*l = laps{goal: m.Commit, began: now, prompt: l.prompt + 1, last: took}
+			if took > min(3*promptLap, l.last*3/2) || f.Match == 0 {
+				l.level = -1
+			}
+			*l = laps{goal: m.Commit, began: now, prompt: l.prompt + 1, last: took, level: l.level + 1}
 		}
 	}
 }

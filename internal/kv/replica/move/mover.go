@@ -164,7 +164,8 @@ func (m *Mover) awaitLearner() (_ ranges.Step, reason string) {
 	// A repair settles for a learner that follows the log without gaining. As a voter it lets the range survive another
 	// failure, and as a learner it does not. So does a drain that comes back to the node, as it does when no other is left.
 	lastResort := d.Move.Priority >= ranges.Drain && slices.Contains(m.tooSlow, f.Peer.Node)
-	goodEnough := advanced && now.Sub(m.progressAt) >= slowAfter && (m.repairing() || lastResort)
+	holdsGround := d.Move.Priority >= ranges.Drain && m.copyTo(f).laps.level >= promptLaps // It would neither catch up nor be outrun.
+	goodEnough := advanced && now.Sub(m.progressAt) >= slowAfter && (m.repairing() || lastResort || holdsGround)
 	var stuck string
 	switch {
 	case !f.Peer.Live():
