@@ -14,9 +14,37 @@ import (
 // Linux has no clock that will do. CLOCK_BOOTTIME follows a time daemon's slewing, by up to 8.3% with chrony's
 // defaults. CLOCK_MONOTONIC_RAW does not, but stops while the machine is suspended. So the time spent suspended is added to that.
 func system() Time {
-	raw := read(unix.CLOCK_MONOTONIC_RAW)
-	now := time.Now()
-	return raw.Add(suspended.total(now.UnixNano()-int64(now.Sub(started)), measureSuspended))
+	for {
+		last := latest.Load()
+		now := time.Now()
+		slewed := now.Sub(started)
+		asleep := suspended.total(now.UnixNano()-int64(slewed), measureSuspended)
+		if raw, fresh := last.at(slewed); fresh {
+			return raw.Add(asleep)
+		}
+		next := &rawReading{before: slewed, raw: read(unix.CLOCK_MONOTONIC_RAW)}
+		next.after = time.Since(started)
+		if latest.CompareAndSwap(last, next) {
+			return next.raw.Add(asleep)
+		}
+	}
+}
+
+// A rawReading spares the next few a system call, which takes several times as long as a look at Go's clock.
+type rawReading struct {
+	raw           Time
+	before, after time.Duration // By Go's clock.
+}
+
+var latest atomic.Pointer[rawReading]
+
+// at returns the least that the raw clock can read when Go's reads slewed, if that is out by well under Precision.
+// The kernel hastens Go's clock by about a tenth at most, so no later reading is less. r may be nil.
+func (r *rawReading) at(slewed time.Duration) (_ Time, fresh bool) {
+	if r == nil || slewed < 0 || slewed >= r.before+Precision/8 { // It is negative within package synctest, where it stands still.
+		return 0, false
+	}
+	return r.raw.Add((slewed - r.after) * 7 / 8), true
 }
 
 var suspended suspensions

@@ -1,6 +1,8 @@
 package clock
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,35 @@ func TestNowIsTheUnslewedClockAndTheTimeSuspended(t *testing.T) {
 	before, now, after := read(unix.CLOCK_MONOTONIC_RAW), Now(), read(unix.CLOCK_MONOTONIC_RAW)
 	if raw := now.Add(-asleep); raw < before.Add(-Precision) || raw > after.Add(Precision) {
 		t.Errorf("read %d between %d and %d, after %v of suspension", now, before, after, asleep)
+	}
+}
+
+func TestNowNeverGoesBackBetweenGoroutines(t *testing.T) {
+	var seen atomic.Int64
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for range 100_000 {
+				earlier, now := Time(seen.Load()), Now()
+				if now < earlier {
+					t.Errorf("%d follows %d", now, earlier)
+					return
+				}
+				seen.Store(int64(now))
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func TestAReadingServesOnlyWhileItIsPrecise(t *testing.T) {
+	r := &rawReading{raw: 1000, before: time.Second, after: time.Second}
+	if got, fresh := r.at(time.Second + 110*time.Microsecond); !fresh || got.Sub(r.raw) > 100*time.Microsecond || got <= r.raw {
+		t.Errorf("a clock that is hastened by a tenth gives %d, %v", got, fresh)
+	}
+	r.after += Precision
+	if _, fresh := r.at(r.after); fresh {
+		t.Error("a reading serves although its thread was held up")
 	}
 }
 
