@@ -11,7 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/bench/peak"
 )
 
-func program(t *testing.T) string {
+func program(t testing.TB) string {
 	path, err := exec.LookPath("valkey-server")
 	if err != nil {
 		t.Skip("valkey-server is not installed")
