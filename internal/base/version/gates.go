@@ -40,6 +40,9 @@ const (
 	// ListedLeads has a client ask a node for its wire.Leads, if the node's program is of this version.
 	ListedLeads = V0_3
 
+	// LentClocks has a node ask a peer for a reading of its clock, if the peer's program is of this version.
+	LentClocks = V0_3
+
 	// LogOnlyVoter is wire.KindSkip, by which a voter comes to acknowledge entries without data, and wire.KindTail.
 	LogOnlyVoter = V0_3
 

@@ -54,6 +54,7 @@ type stream struct {
 	consumed           int    // What has been read, and not yet returned as credit.
 	flags              uint8  // For the next frame.
 	gather             func() // See gatherWith.
+	asker              *Conn  // See answerTo.
 	due                bool
 	closed             bool
 }
@@ -154,7 +155,13 @@ func (s *stream) receive(flags uint8, credit int, data []byte) (unread int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.input, s.credit, s.closed = append(s.input, data...), s.credit+credit, s.closed || flags&streamCloses != 0
-	s.readable.Broadcast()
+	if s.asker == nil || s.closed {
+		s.readable.Broadcast()
+	} else if p := s.peers; len(data) > 0 {
+		p.mu.Lock()
+		p.answered = append(p.answered, s.asker)
+		p.mu.Unlock()
+	}
 	s.writable.Broadcast()
 	return len(s.input) - s.read
 }
@@ -278,6 +285,12 @@ func (s *stream) Read(b []byte) (int, error) {
 		return 0, io.EOF
 	}
 	n := copy(b, s.input[s.read:])
+	s.consume(n)
+	return n, nil
+}
+
+// consume follows the reading of n bytes. mu must be held.
+func (s *stream) consume(n int) {
 	s.read, s.consumed = s.read+n, s.consumed+n
 	if s.read >= len(s.input)/2 {
 		s.input, s.read = s.input[:copy(s.input, s.input[s.read:])], 0
@@ -285,7 +298,6 @@ func (s *stream) Read(b []byte) (int, error) {
 	if s.consumed >= streamWindow/2 { // Less can wait for a frame that is sent anyway.
 		s.schedule()
 	}
-	return n, nil
 }
 
 // Write implements net.Conn.

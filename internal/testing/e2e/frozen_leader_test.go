@@ -29,6 +29,7 @@ func TestALeaderWhoseClockLosesTimeGivesNoStaleRead(t *testing.T) {
 					t.Fatalf("got %+v", resp)
 				}
 			}
+			awaitTimekeeper(t, old, "old")
 			c.proxies[old.Index].SlowClock(share)
 			time.Sleep(50 * time.Millisecond) // For the node to hear of that.
 			defer c.isolate(old)()
@@ -77,9 +78,27 @@ func TestOnlyReadsThatNobodyVouchesForAreConfirmed(t *testing.T) {
 		}
 	})
 	t.Run("on several", func(t *testing.T) {
-		if native, redis := confirmedOf(t, startFaulty(t, 3).cluster); native < 1 || native > reads/2 || redis < reads {
+		c := startFaulty(t, 3).cluster
+		if native, redis := confirmedOf(t, c); native < 1 || native > reads/2 {
 			t.Errorf("confirmed %v native reads, and %v of the Redis port", native, redis)
 		}
+		awaitTimekeeper(t, c.leaderOf("k"), "v")
+	})
+}
+
+// awaitTimekeeper reads "k" through its leader's Redis port, until a peer's clock vouches for that.
+func awaitTimekeeper(t *testing.T, leader *localcluster.Node, want string) {
+	eventually(t, func() error {
+		before := metric(t, leader, "drover_reads_confirmed_total")
+		for range 20 {
+			if got := askRedis(t, leader, "GET k"); got != want {
+				t.Fatalf("read %q", got)
+			}
+		}
+		if confirmed := metric(t, leader, "drover_reads_confirmed_total") - before; confirmed > 0 {
+			return fmt.Errorf("%v of 20 reads were confirmed", confirmed)
+		}
+		return nil
 	})
 }
 
