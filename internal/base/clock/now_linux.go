@@ -19,13 +19,16 @@ func system() Time {
 		now := time.Now()
 		slewed := now.Sub(started)
 		asleep := suspended.total(now.UnixNano()-int64(slewed), measureSuspended)
-		if raw, fresh := last.at(slewed); fresh {
-			return raw.Add(asleep)
+		if last.serves(slewed) {
+			return last.at(slewed).Add(asleep)
 		}
 		next := &rawReading{before: slewed, raw: read(unix.CLOCK_MONOTONIC_RAW)}
 		next.after = time.Since(started)
+		if last != nil {
+			next.least = last.at(last.before + Precision/8)
+		}
 		if latest.CompareAndSwap(last, next) {
-			return next.raw.Add(asleep)
+			return next.at(next.after).Add(asleep)
 		}
 	}
 }
@@ -34,18 +37,18 @@ func system() Time {
 type rawReading struct {
 	raw           Time
 	before, after time.Duration // By Go's clock.
+	least         Time          // The most that earlier readings have given, which is more if Go's clock is hastened.
 }
 
 var latest atomic.Pointer[rawReading]
 
-// at returns the least that the raw clock can read when Go's reads slewed, if that is out by well under Precision.
-// The kernel hastens Go's clock by about a tenth at most, so no later reading is less. r may be nil.
-func (r *rawReading) at(slewed time.Duration) (_ Time, fresh bool) {
-	if r == nil || slewed < 0 || slewed >= r.before+Precision/8 { // It is negative within package synctest, where it stands still.
-		return 0, false
-	}
-	return r.raw.Add((slewed - r.after) * 7 / 8), true
+// serves reports whether r, which may be nil, is out by well under Precision when Go's clock reads slewed.
+// That is negative within package synctest, where it stands still.
+func (r *rawReading) serves(slewed time.Duration) bool {
+	return r != nil && slewed >= 0 && slewed < r.before+Precision/8
 }
+
+func (r *rawReading) at(slewed time.Duration) Time { return max(r.least, r.raw.Add(slewed-r.after)) }
 
 var suspended suspensions
 

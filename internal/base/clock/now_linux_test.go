@@ -37,11 +37,11 @@ func TestNowNeverGoesBackBetweenGoroutines(t *testing.T) {
 
 func TestAReadingServesOnlyWhileItIsPrecise(t *testing.T) {
 	r := &rawReading{raw: 1000, before: time.Second, after: time.Second}
-	if got, fresh := r.at(time.Second + 110*time.Microsecond); !fresh || got.Sub(r.raw) > 100*time.Microsecond || got <= r.raw {
-		t.Errorf("a clock that is hastened by a tenth gives %d, %v", got, fresh)
+	if !r.serves(r.after+Precision/16) || r.serves(r.after+Precision/2) {
+		t.Error("a reading serves for too short or too long a time")
 	}
 	r.after += Precision
-	if _, fresh := r.at(r.after); fresh {
+	if r.serves(r.after) {
 		t.Error("a reading serves although its thread was held up")
 	}
 }
