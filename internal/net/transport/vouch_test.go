@@ -27,6 +27,7 @@ func startVouchingPair(t *testing.T, handler Handler) *testNode {
 	}
 	one.serveStreams(handler)
 	two.serveStreams(handler)
+	dialPeer(t, one) // Only a peer that is connected is asked.
 	return one
 }
 
