@@ -3,7 +3,7 @@
 //
 // Rows are appended to a ring, which overwrites the oldest unless that is worth another lap. So rows
 // that are read outlast those that are only expected to be, and those outlast the rest. A row that is
-// rewritten stays in its place if it fits. The library that we tried lacks the latter, so a few hot keys
+// rewritten stays in its place, or takes one that another has left. The library that we tried lacks the latter, so a few hot keys
 // would in time flush out all the others. See journal/measurements/cpu.md and journal/decisions/cheap-misses.md.
 package rowcache
 
@@ -97,6 +97,7 @@ type stripe struct {
 	lap   atomic.Uint64 // How much of the ring is in use. Prefetch reads it without the lock.
 	head  uint64        // Starts a lap and a byte in, so that the zero slot is overwritten.
 	tail  uint64        // The oldest row that has been neither rescued nor given up.
+	holes holes
 	_     [64]byte      // Keeps the stripes' locks on cache lines of their own.
 }
 
@@ -144,7 +145,7 @@ func (c *Cache) Resize(stripe int, size int64) {
 func (s *stripe) rewind(lap uint64) {
 	clear(s.index)
 	s.lap.Store(lap)
-	s.head, s.tail = lap+1, lap+1
+	s.head, s.tail, s.holes = lap+1, lap+1, holes{}
 }
 
 // Close frees the memory.
@@ -277,11 +278,11 @@ func (c *Cache) store(p place, key Key, row Row, need Need) {
 	size, laps := headerBytes+len(key.Bytes)+len(row.Value), byte(need)
 	if p.slot != nil {
 		laps = max(laps, p.row[lapsAt])
-		if size <= field(p.row, roomAt) {
+		if room := field(p.row, roomAt); size <= room && (room <= size+slack(size) || laps == 0 && c.Full()) {
 			setRow(p.row, len(key.Bytes), row, laps)
 			return
 		}
-		*p.slot, p.row[lapsAt] = 0, 0
+		p.vacate()
 	}
 	if size <= MaxRowBytes && p.bucket != nil && (laps > 0 || !c.Full()) {
 		c.append(p, key, row, laps)
@@ -300,26 +301,35 @@ func setRow(b []byte, keyBytes int, row Row, laps byte) {
 
 // append writes a new row, and gives it its bucket's oldest slot.
 func (c *Cache) append(p place, key Key, row Row, laps byte) {
-	size, lap := uint64(headerBytes+len(key.Bytes)+len(row.Value)), p.lap.Load()
-	if p.head >= 1<<(64-tagBits)-2*lap { // After a petabyte, positions begin again.
-		p.rewind(lap)
-	}
-	for rescued := 0; p.startOf(size)+size > p.tail+lap; {
-		rescued += p.passOldest(rescued < maxRescuedBytes)
-	}
-	at, b := p.take(size)
-	if at < 2*lap {
-		c.memory.prepareAhead(p.ring[:lap], int(at-lap), int(size))
-	} else if !c.Full() {
-		c.spare.Store(false)
-	}
+	at, b := c.makeRoom(p.stripe, headerBytes+len(key.Bytes)+len(row.Value))
 	oldest := slices.Index(p.bucket[:], slices.Min(p.bucket[:]))
 	p.bucket[oldest] = slot(at)<<tagBits | p.tag
-	binary.LittleEndian.PutUint16(b[roomAt:], uint16(size))
+	binary.LittleEndian.PutUint16(b[roomAt:], uint16(len(b)))
 	binary.LittleEndian.PutUint16(b[keyLengthAt:], uint16(len(key.Bytes)))
 	binary.LittleEndian.PutUint32(b[spaceAt:], key.Space)
 	copy(b[headerBytes:], key.Bytes)
 	setRow(b, len(key.Bytes), row, laps)
+}
+
+// makeRoom returns a place for a row, and its position.
+func (c *Cache) makeRoom(s *stripe, bytes int) (at uint64, room []byte) {
+	if list := s.holesFor(bytes); list != nil {
+		return s.takeHole(list)
+	}
+	size, lap := uint64(bytes+holeGrain-1)/holeGrain*holeGrain, s.lap.Load()
+	if s.head >= 1<<(64-tagBits)-2*lap { // After a petabyte, positions begin again.
+		s.rewind(lap)
+	}
+	for rescued := 0; s.startOf(size)+size > s.tail+lap; {
+		rescued += s.passOldest(rescued < maxRescuedBytes)
+	}
+	at, room = s.take(size)
+	if at < 2*lap {
+		c.memory.prepareAhead(s.ring[:lap], int(at-lap), int(size))
+	} else if !c.Full() {
+		c.spare.Store(false)
+	}
+	return at, room
 }
 
 // startOf returns where the next row would begin, since none wraps round the ring's end.
@@ -359,10 +369,9 @@ func (s *stripe) passOldest(mayRescue bool) (rescuedBytes int) {
 	if i < 0 {
 		return 0
 	}
-	size := headerBytes + len(key.Bytes) + field(row, valueLengthAt)%noValue
+	size := field(row, roomAt)
 	at, b := s.take(uint64(size))
 	copy(b, row)
-	binary.LittleEndian.PutUint16(b[roomAt:], uint16(size))
 	b[lapsAt]--
 	bucket[i] = slot(at)<<tagBits | tagOf(key)
 	return size

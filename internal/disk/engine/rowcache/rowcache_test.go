@@ -152,6 +152,22 @@ func TestRewritesDisplaceNothing(t *testing.T) {
 	}
 }
 
+func TestRowsThatChangeSizeTradePlaces(t *testing.T) {
+	const keys = 60_000 // Seven eighths of the cache.
+	c, err := New(64 << 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	rng := rand.New(rand.NewPCG(1, 2))
+	for i := range 4 * keys {
+		c.Set(keyOf(fmt.Sprint(i%keys)), Row{Value: make([]byte, 260+rng.IntN(1280)), Found: true}, Wanted)
+	}
+	if c.Full() {
+		t.Fatal("the ring has turned")
+	}
+}
+
 func TestAClosedCacheHoldsNothing(t *testing.T) {
 	closed, err := New(256 << 20)
 	if err != nil {
