@@ -85,10 +85,19 @@ type meteredFile struct {
 }
 
 func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
-	began := time.Now()
+	const mostQuickBytes = 256 << 10 // The collector cannot stop a thread in readIfCached.
+	db, began := f.db, time.Now()
+	db.fileReads.Add(1)
+	if db.opts.FS == vfs.Default && len(p) <= mostQuickBytes && readIfCached(f.Fd(), p, offset) {
+		db.fileReadNanos.Add(int64(time.Since(began)))
+		return len(p), nil
+	}
+	db.opts.OnDiskWait(+1)
 	defer func() {
-		f.db.fileReads.Add(1)
-		f.db.fileReadNanos.Add(int64(time.Since(began)))
+		db.opts.OnDiskWait(-1)
+		took := int64(time.Since(began))
+		db.fileReadNanos.Add(took)
+		db.diskWaitNanos.Add(took)
 	}()
 	return f.File.ReadAt(p, offset)
 }

@@ -17,12 +17,14 @@ type pool struct {
 	jobs    []func()
 	idle    int // Workers that wait and have not been signalled.
 	spare   int // Workers not yet started.
+	awake   int // The others.
+	limit   int // Of those. See confine.
 	closed  bool
 	running sync.WaitGroup
 }
 
 func newPool(workers int) *pool {
-	p := &pool{spare: workers}
+	p := &pool{spare: workers, limit: workers}
 	p.ready.L = &p.mu
 	return p
 }
@@ -34,13 +36,34 @@ func (p *pool) add(job func()) {
 		return
 	}
 	p.jobs = append(p.jobs, job)
-	if p.idle > 0 {
-		p.idle--
+	p.recruit()
+}
+
+func (p *pool) recruit() {
+	switch {
+	case len(p.jobs) == 0 || p.awake >= p.limit || p.closed:
+	case p.idle > 0:
+		p.idle, p.awake = p.idle-1, p.awake+1
 		p.ready.Signal()
-	} else if p.spare > 0 {
-		p.spare--
+	case p.spare > 0:
+		p.spare, p.awake = p.spare-1, p.awake+1
 		p.running.Go(p.work)
 	}
+}
+
+// confine keeps a new pool to so many cores: further workers run only in place of those that waitsForDisk has
+// been told of. Otherwise a backlog would make all runnable, and the loops would get no more time than any one of them.
+func (p *pool) confine(cores int) *pool {
+	p.limit = cores
+	return p
+}
+
+// waitsForDisk is told by how many the reads at the disk have changed.
+func (p *pool) waitsForDisk(delta int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.limit += delta
+	p.recruit()
 }
 
 // waiting returns how many jobs have not begun.
@@ -54,8 +77,8 @@ func (p *pool) work() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for !p.closed {
-		if len(p.jobs) == 0 {
-			p.idle++
+		if len(p.jobs) == 0 || p.awake > p.limit {
+			p.idle, p.awake = p.idle+1, p.awake-1
 			p.ready.Wait()
 			continue
 		}

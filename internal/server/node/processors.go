@@ -34,7 +34,7 @@ type spareProcessors struct {
 	keepFor time.Duration
 }
 
-// step takes how long all reads of files took together in an interval, and returns how many
+// step takes how long all reads of the disk took together in an interval, and returns how many
 // spare processors to have: twice as many as reads held on average, once that is a whole one.
 func (s *spareProcessors) step(reading, interval time.Duration) int {
 	held := int(reading / interval)
@@ -53,9 +53,9 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 	usual := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(usual)
 	var spare spareProcessors
-	before := h.db.FileReadTime()
+	before := h.db.DiskWaitTime()
 	for interval := diskWaitInterval; clock.Sleep(ctx, clock.Aligned(interval)); {
-		now := h.db.FileReadTime()
+		now := h.db.DiskWaitTime()
 		processors := min(usual, cores.Usable()+1)
 		h.loop.spares.room.Store(int32(loopsFor(processors)))
 		runtime.GOMAXPROCS(processors + spare.step(now-before, interval)) // This does nothing unless the number changes.

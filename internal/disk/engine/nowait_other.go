@@ -1,0 +1,5 @@
+//go:build !linux
+
+package engine
+
+func readIfCached(uintptr, []byte, int64) (filled bool) { return false }
