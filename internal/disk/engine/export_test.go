@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine/keyindex"
 )
 
 // Shape says where the bytes are, in MB.
@@ -120,10 +121,10 @@ func (db *DB) OldTables() (n int) {
 	return n
 }
 
-// WarmNow caches span without a rest, even if the cache is far too small for the store.
-func (db *DB) WarmNow(space Space, span ranges.Span) {
+// WarmNow warms span without a rest, even if the cache is far too small for the store.
+func (db *DB) WarmNow(space Space, span ranges.Span, rows bool) {
 	for more := true; more; {
-		span.Start, more = db.warmStart(space, span)
+		span.Start, more = db.warmStart(space, span, rows)
 	}
 }
 
@@ -144,3 +145,6 @@ func (db *DB) HoldCommitter() (release func()) {
 
 // Layers returns how many the overlay has.
 func (db *DB) Layers() int { return len(*db.queue.overlay.Load()) }
+
+// EnlargeKeyIndex gives an idle DB an empty index that can list all its keys.
+func (db *DB) EnlargeKeyIndex() { db.keys = keyindex.New(1 << 30) }

@@ -20,6 +20,7 @@ func BenchmarkMiss(b *testing.B) {
 	db, err := engine.Open(b.TempDir(), engine.Options{MemoryBytes: 256 << 20, RowCacheBytes: 4 << 20})
 	Must(b, err)
 	defer db.Close()
+	db.EnlargeKeyIndex()
 	l := &nodeLoad{b: b, db: db, noise: make([]byte, 16<<20), space: CommitStage(b, db, 1).Space}
 	*loadRanges = *missRanges
 	keys := *missRanges * keysPerRange
@@ -56,5 +57,10 @@ func BenchmarkMiss(b *testing.B) {
 		n := 0
 		l.check(db.Scan(l.space, from(first), func(_, _ []byte) bool { n++; return n < 10 }))
 	})
-	run("warm570", func(first int) { db.WarmNow(l.space, from(first)) })
+	run("warm570", func(first int) { db.WarmNow(l.space, from(first), true) })
+	cpu := cpuTime()
+	db.EnlargeKeyIndex()
+	db.WarmNow(l.space, ranges.Span{}, false)
+	b.Logf("listing takes %v for each key", (cpuTime()-cpu)/time.Duration(keys))
+	run("listed-get", get)
 }

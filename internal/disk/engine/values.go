@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine/blocks"
+	"github.com/drover-kv/drover/internal/disk/engine/keyindex"
 )
 
 // openValues keeps files of values open for clients' reads, which so pass by Pebble's cache. That cache would
@@ -35,7 +36,7 @@ type openValueFile struct {
 	file    vfs.File // Nil once closed.
 }
 
-// A valueReader fetches the values that one iterator finds. It must be made before that iterator.
+// A valueReader fetches the values that one read finds. It must be made before that looks anywhere.
 type valueReader struct {
 	db       *DB
 	rewrites uint64
@@ -46,38 +47,66 @@ func (db *DB) newValueReader() valueReader { return valueReader{db, db.values.re
 // value returns the value at which it stands, and may use buf for that. Pebble fetches whatever
 // cannot be had more cheaply, and so it also judges any damage.
 func (r valueReader) value(it *pebble.Iterator, buf *[]byte) ([]byte, error) {
-	// Only Pebble's cache can hold a large value.
-	if lazy := it.LazyValue(); inValueFile(lazy) && lazy.Len() <= SmallValueBytes && r.db.opts.RowCacheBytes > 0 {
-		*buf = slices.Grow((*buf)[:0], lazy.Len())[:lazy.Len()]
-		f := r.db.valueFileOf(lazy)
-		if f != nil && r.db.values.rewrites.Load() == r.rewrites && f.fetch(lazy, *buf) {
-			return *buf, nil
-		} else if err := r.db.Err(); err != nil {
-			return nil, err
-		}
+	if value, fetched := r.appendFrom(placeOf(it), (*buf)[:0]); fetched {
+		*buf = value
+		return value, nil
+	} else if err := r.db.Err(); err != nil {
+		return nil, err
 	}
 	return it.ValueAndErr()
 }
 
-func (f *openValueFile) fetch(lazy pebble.LazyValue, into []byte) (ok bool) {
+// appendFrom appends the value at a place to buf, if it can.
+func (r valueReader) appendFrom(at keyindex.Place, buf []byte) (_ []byte, fetched bool) {
+	if at == 0 || r.db.opts.RowCacheBytes == 0 {
+		return buf, false
+	}
+	length, row, block := int(at%(1<<lengthBits)), at>>lengthBits%(1<<rowBits), at>>(lengthBits+rowBits)%(1<<blockBits)
+	value := blocks.Value{Handle: blob.HandleSuffix{BlockID: blob.BlockID(block), ValueID: blob.BlockValueID(row)}, Start: len(buf), End: len(buf) + length}
+	f, longer := r.db.valueFileOf(at>>(64-fileBits)), slices.Grow(buf, length)[:value.End]
+	if f == nil || r.db.values.rewrites.Load() != r.rewrites || !f.fetch(value, longer) {
+		return buf, false
+	}
+	return longer, true
+}
+
+// A keyindex.Place has these fields, from its highest bits down.
+const fileBits, blockBits, rowBits, lengthBits = 28, 18, 4, 14
+
+// placeOf returns zero unless the value at which it stands is in a file of values, and its fields fit.
+// A longer value stays with Pebble, whose cache alone can hold it.
+func placeOf(it *pebble.Iterator) keyindex.Place {
+	lazy := it.LazyValue()
+	if !inValueFile(lazy) {
+		return 0
+	}
+	handle := blob.DecodeHandleSuffix(lazy.ValueOrHandle)
+	file, block, row, length := uint64(lazy.Fetcher.BlobFileID), uint64(handle.BlockID), uint64(handle.ValueID), uint64(lazy.Len())
+	if file>>fileBits|block>>blockBits|row>>rowBits|length>>lengthBits != 0 {
+		return 0
+	}
+	return ((file<<blockBits|block)<<rowBits|row)<<lengthBits | length
+}
+
+func (f *openValueFile) fetch(value blocks.Value, into []byte) (ok bool) {
 	f.reading.RLock()
 	defer f.reading.RUnlock()
 	if f.file == nil {
 		return false
 	}
 	reader := extentFiles.Get().(*blocks.File).Reset(f.file, f.size)
-	_, err := reader.Fetch(f.index, []blocks.Value{{Handle: blob.DecodeHandleSuffix(lazy.ValueOrHandle), End: len(into)}}, into)
+	_, err := reader.Fetch(f.index, []blocks.Value{value}, into)
 	extentFiles.Put(reader.Reset(nil, 0))
 	return err == nil
 }
 
 // valueFileOf returns nil if the file cannot be opened, or too many are open.
-func (db *DB) valueFileOf(lazy pebble.LazyValue) *openValueFile {
+func (db *DB) valueFileOf(id uint64) *openValueFile {
 	// An index is a 512th of its file or a little more, so together they take about a quarter of MemoryBytes.
 	const fileBytesPerMemoryByte = 128
 	v := &db.values
 	v.mu.RLock()
-	f := v.files[uint64(lazy.Fetcher.BlobFileID)]
+	f := v.files[id]
 	hasRoom := len(v.files) < v.maxFiles && v.bytes < fileBytesPerMemoryByte*db.opts.MemoryBytes
 	v.mu.RUnlock()
 	if f != nil || !hasRoom {
@@ -88,7 +117,7 @@ func (db *DB) valueFileOf(lazy pebble.LazyValue) *openValueFile {
 		return nil
 	}
 	defer hold.Close() // The file is not removed until it is listed.
-	stored, live := version.BlobFiles.LookupPhysical(lazy.Fetcher.BlobFileID)
+	stored, live := withID(version.BlobFiles.LookupPhysical, id)
 	if !live {
 		return nil
 	}
@@ -98,11 +127,16 @@ func (db *DB) valueFileOf(lazy pebble.LazyValue) *openValueFile {
 		return nil
 	}
 	f.index, err = new(blocks.File).Reset(f.file, f.size).ValueIndex()
-	if err != nil || !v.add(uint64(lazy.Fetcher.BlobFileID), f) {
+	if err != nil || !v.add(id, f) {
 		f.close()
 		return nil
 	}
 	return f
+}
+
+// withID calls a function whose kind of ID Pebble does not export.
+func withID[ID ~uint32 | ~uint64, File any](lookUp func(ID) (File, bool), id uint64) (File, bool) {
+	return lookUp(ID(id))
 }
 
 // add returns false if another reader was first.

@@ -75,3 +75,67 @@ func TestMissesAreRightWhileFilesOfValuesComeAndGo(t *testing.T) {
 	overwrite()
 	Eventually(t, "removed files are closed", func() bool { return db.OpenValueBytes() == 0 })
 }
+
+// The row cache is far too small, so most reads go by the key index's places. Writes, listings and compactions race with them.
+func TestAListedPlaceIsNeverStale(t *testing.T) {
+	const keys, versions = 1200, 40
+	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem(), RowCacheBytes: 1 << 20})
+	Must(t, err)
+	defer db.Close()
+	var written [keys]atomic.Int64
+	write := func(k, version int) {
+		Write(db, engine.Home{Space: 1}, fmt.Sprintf("%04d=%04d %04d %8000s", k, k, version, ""))
+		written[k].Store(int64(version))
+	}
+	for k := range keys {
+		write(k, 0)
+	}
+	var others sync.WaitGroup
+	var done atomic.Bool
+	for range 2 {
+		others.Go(func() {
+			for n := 0; (!done.Load() || n%keys != 0) && !t.Failed(); n++ {
+				k, key, version := n*7%keys, 0, int64(0)
+				least := written[k].Load()
+				value, _, err := db.Get(1, fmt.Appendf(nil, "%04d", k), nil)
+				if _, bad := fmt.Sscanf(string(value), "%d %d", &key, &version); err != nil || bad != nil || key != k || version < least {
+					t.Errorf("key %d is %.9q (%v) after version %d was written", k, value, err, least)
+				}
+				if n%100 == 0 {
+					db.WarmNow(1, Everything, false)
+				}
+			}
+		})
+	}
+	for version := 1; version <= versions; version++ {
+		for k := version % 10; k < keys; k += 10 {
+			write(k, version)
+		}
+		if version%3 == 0 {
+			Drop(db, engine.Home{Space: 1}, ranges.Span{Start: "x"}) // It holds nothing, but its page is forgotten.
+		}
+		Must(t, db.FlushNow())
+	}
+	done.Store(true)
+	others.Wait()
+}
+
+func TestAListedKeyIsReadWithoutItsTable(t *testing.T) {
+	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem(), RowCacheBytes: 1 << 20})
+	Must(t, err)
+	defer db.Close()
+	value := strings.Repeat(".", 8000)
+	for k := range 1000 {
+		Write(db, engine.Home{Space: 1}, fmt.Sprintf("%04d=%s", k, value))
+	}
+	Must(t, db.FlushNow())
+	db.WarmNow(1, Everything, false)
+	k := 500
+	Eventually(t, "a get takes one read, and no block of Pebble's", func() bool { // Background work may add to either.
+		k++
+		before := db.Metrics()
+		Expect(t, "the value", get(t, db, 1, fmt.Sprintf("%04d", k%1000)), ">"+value)
+		after := db.Metrics()
+		return after.FileReads == before.FileReads+1 && after.CacheHits+after.CacheMisses == before.CacheHits+before.CacheMisses
+	})
+}

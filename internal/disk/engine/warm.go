@@ -31,7 +31,7 @@ type spaceSpan struct {
 
 // Warm implements Engine.
 func (db *DB) Warm(space Space, span ranges.Span, done func()) {
-	if !db.mayWarm() {
+	if !db.mayWarm() && db.keys.Full() {
 		done()
 		return
 	}
@@ -42,10 +42,10 @@ func (db *DB) Warm(space Space, span ranges.Span, done func()) {
 	}
 }
 
-// mayWarm reports whether the row cache has room, or could hold all that the node leads. In that
+// mayWarm reports whether the row cache has room, or could hold about all that the node leads. In that
 // case what fills it is mostly rows that the node follows, or that have been replaced.
 func (db *DB) mayWarm() bool {
-	return !db.rows.Full() || db.Health().LiveBytes/ranges.Copies < db.opts.RowCacheBytes
+	return !db.rows.Full() || db.Health().LiveBytes/ranges.Copies < db.opts.RowCacheBytes*5/4 // The files hold dead values too.
 }
 
 func (db *DB) warmSpans() {
@@ -53,8 +53,8 @@ func (db *DB) warmSpans() {
 		select {
 		case s := <-db.toWarm:
 			began := time.Now()
-			for more := true; more && db.mayWarm(); {
-				s.span.Start, more = db.warmStart(s.space, s.span)
+			for more := true; more && (db.mayWarm() || !db.keys.Full()); {
+				s.span.Start, more = db.warmStart(s.space, s.span, db.mayWarm())
 				if worked := time.Since(began); !more || worked > time.Millisecond {
 					db.sleep(warmRestFactor * worked)
 					began = time.Now()
@@ -67,50 +67,58 @@ func (db *DB) warmSpans() {
 	}
 }
 
-// warmStart caches the first few rows of span and lists their keys. It returns where to go on,
+// warmStart lists the first keys of span, and may cache their rows. It returns where to go on,
 // unless the values are all too large to cache. An error ends it too: either the DB has stopped,
 // or the next read will meet the error again.
-func (db *DB) warmStart(space Space, span ranges.Span) (next string, more bool) {
+func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, more bool) {
 	if db.enter() != nil {
 		return "", false
 	}
 	defer db.leave()
-	if next, known := db.keepStart(space, span); known {
-		return next, next != ""
+	first, listed := span, db.keys.Find(uint32(space), []byte(span.Start))
+	bound, _ := db.keys.Gap(uint32(space), span.Start)
+	if listed != nil {
+		bound = listed.Span
 	}
-	open, buf := db.queue.overlay.Load().open(), buffers.Get().(*[]byte)
+	if bound.End != "" && (span.End == "" || bound.End < span.End) {
+		first.End = bound.End
+	}
+	if listed != nil && (!rows || db.keepRows(listed, first)) {
+		return first.End, first.End != span.End
+	}
+	values, buf := db.newValueReader(), buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	steps, large, values := 0, 0, db.newValueReader()
-	err := db.merge(space, span, func(key []byte, stored *pebble.Iterator, _ []byte) (_ bool, err error) {
-		if steps == shortScanKeys {
-			next, more = string(key), large < steps
-			return false, nil
+	o, largeInARow := *db.queue.overlay.Load(), 0
+	next, err := db.listPage(o, space, first, func(it *pebble.Iterator) (bool, error) {
+		if lazy := it.LazyValue(); lazy.Len() > SmallValueBytes {
+			largeInARow++
+			return largeInARow < shortScanKeys, nil
 		}
-		steps++
-		if stored == nil {
-			return true, nil
+		largeInARow = 0
+		if key := rowKey(it.Key()); rows && !db.rows.Keep(key) && o.find(key) == nil {
+			value, err := values.value(it, buf)
+			if err != nil {
+				return false, err
+			}
+			db.fillRow(o.open(), key, value, true)
 		}
-		if lazy := stored.LazyValue(); lazy.Len() > SmallValueBytes {
-			large++
-		} else {
-			_, _, err = values.scanned(stored, open, buf, true)
-		}
-		return true, err
+		return true, nil
 	})
-	return next, err == nil && db.listKeys(space, span.Start) == nil && more
+	return next, err == nil && next != span.End && largeInARow < shortScanKeys
 }
 
-// keepStart is warmStart for rows that are all cached already. Reading them keeps them so.
-func (db *DB) keepStart(space Space, span ranges.Span) (next string, known bool) {
-	steps := 0
-	known = db.ScanCached(space, span, func(key, _ []byte) bool {
-		steps++
-		if steps == shortScanKeys/2 {
-			next = string(key)
+// keepRows reports whether all rows that page lists within span are cached, and keeps them so for longer.
+func (db *DB) keepRows(page *keyindex.Page, span ranges.Span) (all bool) {
+	l := listedKeys{page: page}
+	for l.at, _ = page.Search([]byte(span.Start)); l.at < page.Len() && span.Contains(page.Key(l.at)); l.at++ {
+		if l.at%rowcache.PrefetchKeys == 0 {
+			db.prefetchListed(l)
 		}
-		return next == ""
-	})
-	return next, known
+		if !db.rows.Keep(rowcache.KeyOf(page.Space, page.Key(l.at))) {
+			return false
+		}
+	}
+	return true
 }
 
 // A stageWarmer puts a snapshot into the caches as it arrives, for as long as that displaces no row.
@@ -131,7 +139,7 @@ func (w *stageWarmer) add(key, value []byte) {
 		w.page = &keyindex.Page{Space: full.Space, Span: ranges.Span{Start: full.Span.End}}
 		w.db.keys.Add(full, nil)
 	}
-	w.page.Append(key)
+	w.page.Append(key, 0)
 	w.db.rows.Set(rowcache.KeyOf(w.page.Space, key), rowcache.Row{Value: value, Found: true}, rowcache.Spare)
 }
 

@@ -2,10 +2,10 @@
 //
 // A cache of rows cannot say what follows a key, nor that a key which it has never been
 // asked for is missing. With this index a short scan, and a Get of a missing key, need not
-// search every level of the store. It takes about as much memory as its keys do.
+// search every level of the store. Nor need a Get of a key whose Place it knows. It takes a little more memory than its keys do.
 //
-// The index only knows what it is told. Its one writer must Note every key that appears or
-// disappears, and Forget any span that changes in another way.
+// The index only knows what it is told. Its one writer must Note every key that is
+// written, and Forget any span that changes in another way.
 package keyindex
 
 import (
@@ -27,23 +27,28 @@ const (
 	pageOverheadBytes = 192
 	lengthBytes       = 2
 	startBytes        = 2
+	placeBytes        = 8
 )
 
-// A Page lists every key that exists in a span. It never changes once an Index has it.
+// A Place says where a key's value is, in a way that only the caller knows. Zero says nothing.
+type Place = uint64
+
+// A Page lists every key that exists in a span. Only its places change once an Index has it.
 type Page struct {
 	Space uint32
 	Span  ranges.Span
 
 	// Each key follows its length. A page's later versions share the array, and only append to it.
-	// So an insert or a delete copies nothing but starts.
+	// So an insert or a delete copies nothing but starts and places.
 	keys   []byte
 	starts []uint16 // Where the keys that exist begin, in their order.
+	places []Place  // In the same order. They are read and written atomically.
 	dead   int      // How much of keys has been deleted.
 }
 
 // Append adds a key that follows all the others.
-func (p *Page) Append(key []byte) {
-	p.starts = append(p.starts, p.store(key))
+func (p *Page) Append(key []byte, at Place) {
+	p.starts, p.places = append(p.starts, p.store(key)), append(p.places, at)
 }
 
 func (p *Page) store(key []byte) (start uint16) {
@@ -55,11 +60,14 @@ func (p *Page) store(key []byte) (start uint16) {
 // Full reports whether the page should end before the next key.
 func (p *Page) Full() bool { return p.size() >= pageBytes }
 
+// Overfull reports whether inserts have made the page too large to keep.
+func (p *Page) Overfull() bool { return p.size() >= 2*pageBytes }
+
 func (p *Page) size() int { return len(p.keys) - p.dead + startBytes*len(p.starts) }
 
 // cost is about what the page takes in memory.
 func (p *Page) cost() int64 {
-	return int64(pageOverheadBytes + len(p.Span.Start) + len(p.Span.End) + cap(p.keys) + startBytes*cap(p.starts))
+	return int64(pageOverheadBytes + len(p.Span.Start) + len(p.Span.End) + cap(p.keys) + startBytes*cap(p.starts) + placeBytes*cap(p.places))
 }
 
 // Len returns how many keys the page has.
@@ -71,26 +79,47 @@ func (p *Page) Key(i int) []byte {
 	return slices.Clip(key[lengthBytes:][:binary.LittleEndian.Uint16(key)])
 }
 
+// Place returns the place of the value at position i.
+func (p *Page) Place(i int) Place { return atomic.LoadUint64(&p.places[i]) }
+
 // Search returns the position of the first key at or after key.
 func (p *Page) Search(key []byte) (i int, found bool) {
 	return sort.Find(p.Len(), func(i int) int { return bytes.Compare(key, p.Key(i)) })
 }
 
+// Noted returns p, or its next version, as it is after a write of key.
+func (p *Page) Noted(key []byte, exists bool) *Page {
+	i, present := p.Search(key)
+	if present != exists {
+		return p.toggled(i, key, present)
+	}
+	if present {
+		atomic.StoreUint64(&p.places[i], 0)
+	}
+	return p
+}
+
 // toggled returns the next version of p, of which there may be only one. It lacks key if p has it at position i, and otherwise has it there.
 func (p *Page) toggled(i int, key []byte, present bool) *Page {
 	next := *p
+	next.places = make([]Place, p.Len(), p.Len()+1)
+	for j := range next.places {
+		next.places[j] = p.Place(j)
+	}
 	if !present {
+		next.places = slices.Insert(next.places, i, 0)
 		start := next.store(key)
 		next.starts = slices.Concat(p.starts[:i], []uint16{start}, p.starts[i:])
 		return &next
 	}
 	next.starts, next.dead = slices.Concat(p.starts[:i], p.starts[i+1:]), p.dead+lengthBytes+len(key)
+	next.places = slices.Delete(next.places, i, i+1)
 	if next.dead < pageBytes {
 		return &next
 	}
 	packed := &Page{Space: p.Space, Span: p.Span}
 	for i := range next.Len() {
-		packed.Append(next.Key(i))
+		packed.Append(next.Key(i), next.Place(i))
 	}
 	return packed
 }
@@ -139,6 +168,18 @@ func (x *Index) Find(space uint32, key []byte) *Page {
 	return nil
 }
 
+// PlaceOf returns the place of key's value, and whether a page covers key.
+func (x *Index) PlaceOf(space uint32, key []byte) (_ Place, covered bool) {
+	page := x.Find(space, key)
+	if page == nil {
+		return 0, false
+	}
+	if i, listed := page.Search(key); listed {
+		return page.Place(i), true
+	}
+	return 0, true
+}
+
 // Gap returns the span from start to the next page. If a page covers start, the span is the one
 // from that page's end instead. It returns false if a page covers that too.
 func (x *Index) Gap(space uint32, start string) (_ ranges.Span, ok bool) {
@@ -159,7 +200,7 @@ func (x *Index) Gap(space uint32, start string) (_ ranges.Span, ok bool) {
 // Add takes p over, unless it overlaps another page, or tooLate is set by the time that the
 // index is locked. It makes room by forgetting pages at random.
 func (x *Index) Add(p *Page, tooLate *atomic.Bool) {
-	p.keys, p.starts = slices.Clone(p.keys), slices.Clone(p.starts) // Without the room that Append left.
+	p.keys, p.starts, p.places = slices.Clone(p.keys), slices.Clone(p.starts), slices.Clone(p.places) // Without the room that Append left.
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if from, to := x.overlapping(p.Space, p.Span); from == to && (tooLate == nil || !tooLate.Load()) {
@@ -192,23 +233,40 @@ func (x *Index) remove(from, to int) {
 	x.pages = slices.Delete(x.pages, from, to)
 }
 
-// Note records whether key exists, if a page covers it. Its caller must first have set the
+// Full reports whether another page could displace one.
+func (x *Index) Full() bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.cost+2*pageBytes > x.limit
+}
+
+// Learn records the place of a listed key, unless tooLate is set by the time that the index is locked.
+func (x *Index) Learn(space uint32, key []byte, at Place, tooLate *atomic.Bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if page, covered := x.locate(space, key); covered && !tooLate.Load() {
+		if i, listed := x.pages[page].page.Search(key); listed {
+			atomic.StoreUint64(&x.pages[page].page.places[i], at)
+		}
+	}
+}
+
+// Note records a write of key, if a page covers it. Its caller must first have set the
 // tooLate of every page that was read before the change.
 func (x *Index) Note(space uint32, key []byte, exists bool) {
 	old := x.Find(space, key)
 	if old == nil {
 		return
 	}
-	at, present := old.Search(key)
-	if present == exists {
+	next := old.Noted(key, exists) // Not under the lock, which the event loop takes too.
+	if next == old {
 		return
 	}
-	next := old.toggled(at, key, present) // Not under the lock, which the event loop takes too.
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	switch i, covered := x.locate(space, key); {
 	case !covered:
-	case x.pages[i].page != old || next.size() >= 2*pageBytes:
+	case x.pages[i].page != old || next.Overfull():
 		x.remove(i, i+1)
 	default:
 		x.pages[i].page = next

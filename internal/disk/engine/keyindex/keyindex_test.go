@@ -20,7 +20,7 @@ func build(space uint32, gap ranges.Span, exists *[keyCount]bool) *Page {
 		if key := []byte(nth(i)); exists[i] && p.Span.Contains(key) && p.Full() {
 			p.Span.End = string(key)
 		} else if exists[i] && p.Span.Contains(key) {
-			p.Append(key)
+			p.Append(key, 0)
 		}
 	}
 	return p
@@ -80,6 +80,31 @@ func TestAPageIsNeverWrong(t *testing.T) {
 	}
 	if hits < 10_000 {
 		t.Fatalf("%d hits: the test shows little", hits)
+	}
+}
+
+func TestAPlaceLastsUntilItsKeyIsWritten(t *testing.T) {
+	x, rng := New(1<<20), rand.New(rand.NewPCG(1, 2))
+	x.Add(&Page{}, nil)
+	var exists [100]bool
+	var places [len(exists)]Place
+	for range 50_000 {
+		i := rng.IntN(len(exists))
+		key := []byte(nth(i))
+		if at, listed := x.Find(0, key).Search(key); listed && x.Find(0, key).Place(at) != places[i] {
+			t.Fatalf("key %d is not at %d", i, places[i])
+		}
+		if rng.IntN(2) == 0 {
+			exists[i], places[i] = rng.IntN(3) > 0, 0
+			x.Note(0, key, exists[i])
+			continue
+		}
+		at, late := rng.Uint64(), new(atomic.Bool)
+		late.Store(rng.IntN(4) == 0)
+		x.Learn(0, key, at, late)
+		if exists[i] && !late.Load() {
+			places[i] = at
+		}
 	}
 }
 

@@ -98,7 +98,7 @@ type stripe struct {
 	head  uint64        // Starts a lap and a byte in, so that the zero slot is overwritten.
 	tail  uint64        // The oldest row that has been neither rescued nor given up.
 	holes holes
-	_     [64]byte      // Keeps the stripes' locks on cache lines of their own.
+	_     [64]byte // Keeps the stripes' locks on cache lines of their own.
 }
 
 // New returns a cache of about the given size. It takes a thirty-second of that at once,
@@ -215,10 +215,11 @@ func (c *Cache) Get(key Key, buf []byte) (_ Row, known bool) {
 }
 
 // Keep is Get for a caller that does not need the row.
-func (c *Cache) Keep(key Key) {
+func (c *Cache) Keep(key Key) (known bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
 	p.keep()
+	return p.slot != nil
 }
 
 func (p *place) keep() {
@@ -262,16 +263,11 @@ const (
 	Wanted             // It is worth one more lap.
 )
 
-// Set replaces key's row. It returns the row that was there, without its value.
-func (c *Cache) Set(key Key, row Row, need Need) (old Row, replaced bool) {
+// Set replaces key's row.
+func (c *Cache) Set(key Key, row Row, need Need) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
-	replaced = p.slot != nil
-	if replaced {
-		old = Row{Found: field(p.row, valueLengthAt) != noValue, Since: Version(binary.LittleEndian.Uint64(p.row[sinceAt:]))}
-	}
 	c.store(p, key, row, need)
-	return old, replaced
 }
 
 func (c *Cache) store(p place, key Key, row Row, need Need) {
