@@ -81,7 +81,7 @@ func (v *view) load(w *window, bounds *pebble.IterOptions) (next []byte, err err
 			f = &valueFile{path: v.db.fs.PathJoin(v.db.dir, blobName(uint64(stored.FileNum))), size: int64(stored.Size)}
 			w.files[uint64(stored.FileNum)] = f
 			if v.cached {
-				f.open = v.db.valueFileOf(lazy)
+				f.open = v.db.valueFileOf(uint64(lazy.Fetcher.BlobFileID))
 			}
 		}
 		f.unread = append(f.unread, blocks.Value{Handle: blob.DecodeHandleSuffix(lazy.ValueOrHandle), Start: p.value, End: p.end})

@@ -95,7 +95,7 @@ func awaitTimekeeper(t *testing.T, leader *localcluster.Node, want string) {
 				t.Fatalf("read %q", got)
 			}
 		}
-		if confirmed := metric(t, leader, "drover_reads_confirmed_total") - before; confirmed > 5 { // A look at the metrics can cause a read too.
+		if confirmed := metric(t, leader, "drover_reads_confirmed_total") - before; confirmed > 5 { // The node makes a few reads of its own.
 			return fmt.Errorf("%v of 20 reads were confirmed", confirmed)
 		}
 		return nil
