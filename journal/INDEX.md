@@ -84,6 +84,7 @@ Written by `go run ./tools/journal`.
 - [Recovering from a lost majority](decisions/recover.md)
 - [Today's Redis clients, and a cursor for SCAN](decisions/redis-clients.md)
 - [The Redis door: its cost, large requests, and bulk loads](decisions/redis-door.md)
+- [The Redis port's hop, and the keys that its own node leads](decisions/redis-hop.md)
 - [Relays, and what else a thousand nodes need](decisions/relays.md)
 - [Which range moves first](decisions/relief-first.md)
 - [Repair that finishes, and moves that give way](decisions/repair.md)
