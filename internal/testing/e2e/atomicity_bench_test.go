@@ -93,7 +93,7 @@ func BenchmarkAtomicity(b *testing.B) {
 		b.Run(fmt.Sprint(ranges, "ranges"), func(b *testing.B) {
 			ctx, db := b.Context(), redis.NewClient(&redis.Options{Addr: startSpread(b, ranges).Node(0).RESP, PoolSize: 64, MaxRetries: -1, ReadTimeout: time.Minute})
 			defer db.Close()
-			for _, s := range []struct{ keys, bytes, callers int }{{2, 100, 1}, {2, 100, 48}, {10, 100, 48}, {100, 100, 8}, {8191, 2000, 1}, {16, 1<<20 - 10, 1}} {
+			for _, s := range []struct{ keys, bytes, callers int }{{2, 100, 1}, {2, 100, 48}, {10, 100, 48}, {100, 100, 8}, {2000, 100, 2}, {8191, 2000, 1}, {16, 1<<20 - 20, 1}} {
 				value := strings.Repeat("v", s.bytes)
 				for _, verb := range []string{"MSET", "MGET", "EXISTS", "DEL"} {
 					timeCalls(b, fmt.Sprintf("%dx%dB-by%d/%s", s.keys, s.bytes, s.callers, verb), s.callers, func(uneven *rand.Zipf) error {

@@ -51,7 +51,7 @@ type manner uint8
 const (
 	probing  manner = iota // It sends them empty, only to see that their ranges answer.
 	together               // It sends them at once. The home's own needs no lock.
-	inOrder                // It sends them one by one, in the order of their keys, and so each may wait for a lock.
+	inOrder                // It sends them in the order of their keys, a stride at a time. See stride.go.
 )
 
 type attempt struct {
@@ -60,11 +60,12 @@ type attempt struct {
 	manner manner
 
 	unsent     []part
-	single     bool // Only one Prepare is open at a time.
-	own        part // For the Decide.
-	ownIsLast  bool // No part has higher keys.
-	prepares   int  // Sent and not answered,
-	bytes      int  // and their size.
+	stride     stride
+	highest    string // The greatest key that it has locked.
+	own        part   // For the Decide.
+	ownIsLast  bool   // No part has higher keys.
+	prepares   int    // Sent and not answered,
+	bytes      int    // and their size.
 	heardAt    clock.Time
 	verdict    intent.Verdict
 	place      uint32
@@ -98,29 +99,38 @@ func (co *coordinator) attempt(r *run, m manner) {
 			break
 		}
 	}
-	a.single = m == inOrder || len(a.unsent) == 1
 	co.open[a.id.Serial] = a
 	co.advance(a)
 }
 
 // advance sends what may be sent, and goes on to the decision once all have voted.
 func (co *coordinator) advance(a *attempt) {
-	for len(a.unsent) > 0 && (a.prepares == 0 || !a.single && a.prepares < maxOpenPrepares && a.bytes < maxOpenBytes) {
+	most := maxOpenPrepares
+	if a.manner == inOrder {
+		most = a.stride.begin(len(a.unsent))
+	}
+	alone := a.prepares == 0 && min(most, len(a.unsent)) == 1
+	for len(a.unsent) > 0 && a.prepares < most && a.bytes < maxOpenBytes {
 		left := a.until.Sub(co.Now())
 		if left <= 0 {
 			co.giveUp(a, refusal("the transaction could not lock its keys in time"))
 			return
 		}
-		p, m := a.unsent[0], intent.Prepare{Attempt: a.id, Waits: a.single}
+		b := &ballot{part: a.unsent[0]}
+		b.hold = intent.Hold{First: string(b.first()), Last: string(b.last())}
+		m := intent.Prepare{Attempt: a.id, Waits: alone && a.highest <= b.hold.First}
 		if a.manner != probing {
-			m.Part = p.Transaction
+			m.Part = b.Transaction
 		}
-		req := wire.Request{Op: wire.Prepare, Key: bytes.Clone(p.first()), Value: m.Encode()}
-		hold, size := intent.Hold{First: string(p.first()), Last: string(p.last())}, len(req.Value)
+		if a.manner == inOrder {
+			a.stride.ballots = append(a.stride.ballots, b)
+		}
+		req := wire.Request{Op: wire.Prepare, Key: bytes.Clone(b.first()), Value: m.Encode()}
+		size := len(req.Value)
 		a.unsent, a.prepares, a.bytes = a.unsent[1:], a.prepares+1, a.bytes+size
 		co.host.Call(req, left, func(resp wire.Response) {
 			a.prepares, a.bytes, a.heardAt = a.prepares-1, a.bytes-size, co.Now()
-			co.hear(a, p, hold, &resp)
+			co.hear(a, b, &resp)
 		})
 	}
 	switch {
@@ -133,33 +143,31 @@ func (co *coordinator) advance(a *attempt) {
 	}
 }
 
-// hear takes the answer to the Prepare of p, which is valid only until the client has been answered.
-func (co *coordinator) hear(a *attempt, p part, hold intent.Hold, resp *wire.Response) {
+// A ballot is a part that has been sent. The part is valid only until the client has been answered.
+type ballot struct {
+	part
+	hold intent.Hold
+	vote intent.Vote
+}
+
+// hear takes the answer to a Prepare.
+func (co *coordinator) hear(a *attempt, b *ballot, resp *wire.Response) {
 	vote, voted := intent.DecodeVote(resp.Value)
-	hold.Ticket = vote.Ticket
+	b.vote, b.hold.Ticket = vote, vote.Ticket
 	switch {
-	case a.voted && vote.Ticket != "":
-		co.resolver.abort(hold)
-		return
 	case a.voted:
+		co.release(b)
 		return
 	case resp.Code != wire.OK || !voted:
 		co.lose(a, resp.Detail)
 		return
+	case a.manner != inOrder:
+		a.count(b)
+	case a.prepares > 0:
+		return
+	default:
+		co.endStride(a)
 	}
-	locked, rest := p.cutAt(vote.End)
-	if !rest.empty() { // The range has split.
-		a.unsent, hold.Last = slices.Insert(a.unsent, 0, rest), string(locked.last())
-	}
-	if vote.Changes {
-		a.changing = append(a.changing, hold)
-	} else if vote.Ticket != "" {
-		a.unchanging = append(a.unchanging, hold)
-	}
-	if vote.Verdict > a.verdict {
-		a.verdict, a.place = vote.Verdict, vote.Place
-	}
-	a.outcomes = append(a.outcomes, vote.Outcomes...)
 	switch {
 	case a.verdict == intent.Failed && mutant.On("failed-condition-not-logged"):
 		co.giveUp(a, wire.Response{Code: wire.No, Number: int64(a.place)})
@@ -174,6 +182,31 @@ func (co *coordinator) hear(a *attempt, p part, hold intent.Hold, resp *wire.Res
 		co.attempt(a.run, inOrder)
 	default:
 		co.advance(a)
+	}
+}
+
+// count adds a vote to the attempt, and reports whether that was for all of its part.
+func (a *attempt) count(b *ballot) (whole bool) {
+	locked, rest := b.cutAt(b.vote.End)
+	if !rest.empty() { // The range has split.
+		a.unsent, b.hold.Last = slices.Insert(a.unsent, 0, rest), string(locked.last())
+	}
+	if b.vote.Changes {
+		a.changing = append(a.changing, b.hold)
+	} else if b.vote.Ticket != "" {
+		a.unchanging = append(a.unchanging, b.hold)
+	}
+	if b.vote.Verdict > a.verdict {
+		a.verdict, a.place = b.vote.Verdict, b.vote.Place
+	}
+	a.outcomes, a.highest = append(a.outcomes, b.vote.Outcomes...), max(a.highest, b.hold.Last)
+	return rest.empty()
+}
+
+// release frees what a vote has locked, if that is not to be counted.
+func (co *coordinator) release(b *ballot) {
+	if b.hold.Ticket != "" {
+		co.resolver.abort(b.hold)
 	}
 }
 
@@ -257,6 +290,9 @@ func (co *coordinator) end(a *attempt, committed bool) {
 	}
 	for _, h := range a.unchanging {
 		co.resolver.abort(h)
+	}
+	for _, b := range a.stride.ballots {
+		co.release(b)
 	}
 }
 

@@ -2,7 +2,7 @@
 // its messages, and package statemachine applies them.
 //
 //	desk.go         what the replica calls, and what it must provide
-//	coordinator.go  the home: from a client's Commit to its Decide; parts.go divides it among ranges
+//	coordinator.go  the home: from a client's Commit to its Decide; parts.go divides it among ranges, and stride.go follows a conflict
 //	resolver.go     how the decision reaches every intent, whoever dies meanwhile
 //	waiting.go      calls that meet a locked key
 //	watch.go        whether a key has changed, without a version in the data; lookback.go, under an earlier leader
