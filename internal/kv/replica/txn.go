@@ -30,7 +30,7 @@ func (h *txnHost) Answer(c txn.Call, resp wire.Response) {
 }
 
 func (h *txnHost) SessionsHaveRoom() bool {
-	return !h.env.Sessions.Swells(h.lead.Followers, h.sessionBytes, &wire.Request{Options: wire.Options{Room: wire.MaxValueBytes}})
+	return !h.env.Sessions.Swells(h.lead.Followers, h.sessionShare.Bytes, &wire.Request{Options: wire.Options{Room: wire.MaxValueBytes}})
 }
 
 // desk returns that of a leader which serves, and opens it if need be.

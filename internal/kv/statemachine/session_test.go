@@ -36,7 +36,7 @@ func (c *counter) send(req wire.Request, age time.Duration) (result Result) {
 }
 
 func (c *counter) checkInvariants() {
-	ss, chained, keptBytes := &c.sessions, 0, 0
+	ss, chained, keptBytes, longBytes := &c.sessions, 0, 0, 0
 	for id, last := range ss.latest {
 		if ss.forgotten != 0 && last.usedAt <= ss.forgotten {
 			c.t.Fatalf("session %d was used at %v, and the range has forgotten through %v", id, last.usedAt, ss.forgotten)
@@ -45,10 +45,10 @@ func (c *counter) checkInvariants() {
 		if has != last.chained {
 			c.t.Fatalf("session %d is chained: %v, but has kept results: %v", id, last.chained, has)
 		} else if has {
-			chained, keptBytes = chained+1, keptBytes+sizeOf(kept)
+			chained, keptBytes, longBytes = chained+1, keptBytes+sizeOf(kept), longBytes+longBytesOf(kept...)
 		}
 	}
-	if chained != len(ss.kept) || keptBytes != ss.keptBytes || len(ss.unsaved) != 0 {
+	if chained != len(ss.kept) || keptBytes != ss.keptBytes || longBytes != ss.longBytes || len(ss.unsaved) != 0 {
 		c.t.Fatalf("%d chained sessions keep %d bytes, but the range has %+v", chained, keptBytes, *ss)
 	}
 }

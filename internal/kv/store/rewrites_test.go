@@ -11,7 +11,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A writer sends writes of one key, each in a new session, and counts their answers.
@@ -115,9 +114,6 @@ func TestAFloodOfSessionsThatKeepValuesIsTakenAndStaysWithinMemory(t *testing.T)
 
 // A chain asks for such room once another write has come between its first two tries.
 func TestNoWriteOfALongValueIsRefusedBecauseSessionsTakeTooMuchMemory(t *testing.T) {
-	if knownbug.Expect(t, "full-sessions-refuse-getset", "were refused") {
-		return
-	}
 	l := newLone(t)
 	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 3 << 10})
 	for range 10 {

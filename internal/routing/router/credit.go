@@ -15,6 +15,7 @@ type creditWait struct {
 	party    admission.Party // For which the call is made.
 	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
+	again    bool            // It is joining that queue again, and the same wait goes on.
 	urgent   bool            // The call was undecided when it last asked for credit.
 }
 
@@ -35,8 +36,8 @@ func (c *call) claim() admission.Claim {
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
 // applied waits ahead of the others and is never refused, since its caller must learn the outcome. Unlocks.
 func (c *call) sendWithCredit(t target) {
-	admitted := c.credit.admitted == t.conn
-	c.credit.admitted, c.credit.urgent = nil, c.mayApply()
+	admitted, again := c.credit.admitted == t.conn, c.credit.again
+	c.credit.admitted, c.credit.again, c.credit.urgent = nil, false, c.mayApply()
 	if admitted {
 		c.send(t)
 		return
@@ -57,7 +58,9 @@ func (c *call) sendWithCredit(t target) {
 		}
 		c.leaveRange() // Otherwise the range would see a session for each call that has waited.
 	}
-	c.credit.since = clock.Now()
+	if !again {
+		c.credit.since = clock.Now()
+	}
 	c.mu.Unlock()
 }
 
@@ -68,6 +71,7 @@ func (c *call) Admitted(conn *transport.Conn) {
 		return
 	}
 	now := clock.Now()
+	c.followPipeline()
 	if c.req.Op.Writes() && !c.mayApply() && c.until.Sub(now) < now.Sub(c.credit.since) {
 		c.lastErr = errNoCredit
 		c.fail(context.DeadlineExceeded)
@@ -77,16 +81,38 @@ func (c *call) Admitted(conn *transport.Conn) {
 	c.attempt()
 }
 
-// Refused implements transport.Applicant. The caller of a key queue would rather be slowed
-// than refused, so its call queues again if another wait would leave it most of its time.
+// Refused implements transport.Applicant. A command that waits behind others of its pipeline queues again,
+// since it would have been no worse off unread.
 func (c *call) Refused() {
 	switch {
 	case !c.lock():
+	case c.followPipeline():
+		c.credit.again = true
+		c.attempt()
 	case c.chained != nil && c.until.Sub(clock.Now()) > 3*admission.MaxWait:
 		c.attempt()
 	default:
 		c.fail(ErrOverloaded)
 	}
+}
+
+// followPipeline gives a command that waits for credit its time anew, if an earlier one has succeeded meanwhile.
+// It reports whether any is still open.
+func (c *call) followPipeline() (behind bool) {
+	if c.chained == nil || c.mayApply() {
+		return false
+	}
+	head := c.chained.chain.Head()
+	pipeline, ok := head.To.(Pipelined)
+	if !ok || !head.Waiting() {
+		return false
+	}
+	behind, progress := pipeline.Behind()
+	if c.credit.since < progress && progress <= c.until { // A later answer has waited out a pause of this process.
+		head.Deadline = max(head.Deadline, progress.Add(c.chained.timeout))
+		c.until, c.credit.since = head.Deadline, progress
+	}
+	return behind
 }
 
 // backpressure makes the caller who pushed to an empty KeyQueue wait until that call is sent. The

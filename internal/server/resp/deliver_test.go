@@ -16,7 +16,6 @@ import (
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/routing/router/routertest"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // bracketed answers on one goroutine, within a bracket, as a node's connection does.
@@ -108,9 +107,6 @@ func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
 
 // The node is so slow that a command has to wait for credit for longer than a client would.
 func TestABulkLoadIsNotRefusedByAStarvedNode(t *testing.T) {
-	if knownbug.Expect(t, "starved-node-refuses-a-bulk-load", "want OK|timeout") {
-		return
-	}
 	cluster := routertest.New(t, 3)
 	r := router.New(router.Config{Seeds: cluster.Addrs(1)})
 	defer r.Close()

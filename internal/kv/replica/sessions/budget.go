@@ -47,15 +47,25 @@ type Budget struct {
 	Over     bool         // Bytes is too high. The host changes this only while no replica runs.
 	Bytes    atomic.Int64 // In the sessions of replicas that are not closed.
 
+	long      atomic.Int64 // Of Bytes, in long values.
 	farStamps farStamps
 }
 
-// Count sets one replica's share of Bytes.
-func (b *Budget) Count(share *int64, bytes int64) {
-	if bytes != *share {
-		b.Bytes.Add(bytes - *share)
-		*share = bytes
+// A Share is one replica's part of a Budget.
+type Share struct{ Bytes, Long int64 }
+
+// ShareOf returns what the sessions of s take.
+func ShareOf(s *statemachine.State) Share { return Share{s.SessionBytes(), s.LongBytes()} }
+
+// Count changes one replica's share.
+func (b *Budget) Count(share *Share, to Share) {
+	if to.Bytes != share.Bytes {
+		b.Bytes.Add(to.Bytes - share.Bytes)
 	}
+	if to.Long != share.Long {
+		b.long.Add(to.Long - share.Long)
+	}
+	*share = to
 }
 
 // Retention returns how long a range is to remember an idle session.
@@ -89,11 +99,14 @@ func (b *Budget) longestGap(followers []view.Follower) time.Duration {
 }
 
 // Swells reports whether req must wait because the sessions of one of the range's nodes are far beyond their budget.
-// Pacing bounds what heads leave there, but not the results of links behind them, nor long values. A link is sent again once it is the head.
-// Long values must wait sooner, so that they slow no others. own is the size of the range's sessions.
+// Pacing bounds what heads leave there, but not the results of links behind them, nor the longest values. A link is sent again once it is the head.
+// Long values have room of their own, which only they can fill. own is the size of the range's sessions.
 func (b *Budget) Swells(followers []view.Follower, own int64, req *wire.Request) bool {
-	if limit := b.MaxBytes; req.Options.KeepsLong() {
-		return own > maxLongKeptBytes || limit != 0 && b.Bytes.Load() > limit/2 || b.longestGap(followers) != 0
+	switch limit := b.MaxBytes; {
+	case req.Options.KeepsLong() && own > maxLongKeptBytes:
+		return true
+	case req.Options.Room > statemachine.MaxPacedValueBytes:
+		return limit != 0 && b.long.Load() > limit/2 || b.longestGap(followers) != 0
 	}
 	return req.Unanswered > 0 && b.longestGap(followers) != 0
 }
