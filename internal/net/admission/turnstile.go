@@ -1,6 +1,10 @@
 package admission
 
-import "github.com/drover-kv/drover/internal/base/clock"
+import (
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
 
 const (
 	// A queue stands once its oldest call has waited this long, unless it has made headway in as long a time.
@@ -35,11 +39,12 @@ const AssumedPortion = leastPool
 type Turnstile[T any] struct {
 	gate   gate[T]
 	writes bool
+	stale  []waiting[T] // They will not be sent. They wait out their time, or callers who retry at once would spin.
 
 	lookedAt    clock.Time // When the queue was last looked at for headway.
 	waitingThen int
 	headwayAt   clock.Time
-	expiredAt   clock.Time // When a call last ran out of time.
+	expiredAt   clock.Time // When a call last became stale.
 }
 
 // NewTurnstile returns the Turnstile of a connection whose node has yet to grant anything.
@@ -82,7 +87,7 @@ func (t *Turnstile[T]) Advance(now clock.Time) { t.gate.advance(now) }
 func (t *Turnstile[T]) Open(flow Flow, cost Cost) bool { return t.gate.open(flow, cost) }
 
 // Waiting returns how many calls wait.
-func (t *Turnstile[T]) Waiting() int { return t.gate.waiting }
+func (t *Turnstile[T]) Waiting() int { return t.gate.waiting + len(t.stale) }
 
 // Sent counts a call against the credit, even if there is none: work that has been begun
 // may have to be finished.
@@ -98,7 +103,7 @@ func (t *Turnstile[T]) Answered(ticket Ticket, served bool) {
 
 // Wait queues a call, unless the queue is full. The caller must then refuse it.
 func (t *Turnstile[T]) Wait(flow Flow, call T, cost Cost, now clock.Time) (queued bool) {
-	if t.gate.waiting >= maxWaiting && !flow.urgent() {
+	if t.Waiting() >= maxWaiting && !flow.urgent() {
 		return false
 	}
 	t.gate.wait(flow, waiting[T]{call, cost, now})
@@ -108,12 +113,9 @@ func (t *Turnstile[T]) Wait(flow Flow, call T, cost Cost, now clock.Time) (queue
 // Release takes from the queue the calls for which there is credit, and counts them as Sent.
 func (t *Turnstile[T]) Release() []Pass[T] { return t.gate.release(nil) }
 
-// Expire takes from the queue the calls that the caller must refuse. Call it once in each Horizon while
-// calls wait, and then Release.
-//
-// Once calls run out of time, none that has waited for standingWait is worth sending. Those
-// are refused as soon as no other call is there to use the credit.
-func (t *Turnstile[T]) Expire() (refused []T) {
+// Review decides in which order calls go. Once calls run out of time, none that has waited for standingWait is worth sending.
+// Call Review or Expire once in each Horizon while calls wait, and then Release.
+func (t *Turnstile[T]) Review() {
 	g := &t.gate
 	now := g.now
 	if now.Sub(t.lookedAt) >= standingWait {
@@ -124,27 +126,54 @@ func (t *Turnstile[T]) Expire() (refused []T) {
 	}
 	// A queue that fits within the limit is served in one round trip, and is old only because of a pause. Were it
 	// served newest first, callers who come back as soon as they are admitted would pass the others until those were refused.
-	oldest, newest := g.ages()
-	g.newestFirst = oldest >= standingWait && g.queued > g.limit() && t.headwayAt != t.lookedAt
-	onlyStale := g.newestFirst && t.sheds() && newest >= standingWait && g.inFlight < g.limit()
+	oldest, _ := g.oldest()
+	g.newestFirst = oldest >= standingWait && g.queued > g.limit() && t.headwayAt != t.lookedAt || len(t.stale) > 0 && t.sheds()
 	if min(oldest, now.Sub(t.headwayAt)) >= MaxWait {
 		t.expiredAt = now
 	}
-	g.staleBefore = 0
+	worthwhile := MaxWait
 	if g.newestFirst && t.sheds() {
-		g.staleBefore = now.Add(-standingWait)
+		worthwhile = standingWait
 	}
-	return g.removeOldest(func(l *lane[T], w *waiting[T]) bool {
+	t.stale = g.removeOldest(t.stale, func(l *lane[T], w *waiting[T]) bool {
 		if g.silent(l) {
 			return now.Sub(w.since) >= silentWaits*MaxWait
 		}
-		return !l.flow.urgent() && (onlyStale || now.Sub(max(w.since, t.headwayAt)) >= MaxWait)
+		if l.flow.urgent() || now.Sub(max(w.since, t.headwayAt)) < worthwhile {
+			return false
+		}
+		t.expiredAt = now
+		return true
 	})
+}
+
+// Expire is Review, and returns the calls that the caller must refuse. Stale ones are
+// refused after MaxWait, or as soon as no other call is there to use the credit.
+func (t *Turnstile[T]) Expire() (refused []T) {
+	g, shed := &t.gate, t.sheds()
+	t.Review()
+	_, contended := g.oldest()
+	over := shed && !contended && g.inFlight < g.limit()
+	t.stale = slices.DeleteFunc(t.stale, func(w waiting[T]) bool {
+		gone := over || g.now.Sub(w.since) >= MaxWait
+		if gone {
+			refused = append(refused, w.call)
+		}
+		return gone
+	})
+	if len(t.stale) == 0 {
+		t.stale = nil // A surge's array is large.
+	}
+	return refused
 }
 
 func (t *Turnstile[T]) sheds() bool { return t.expiredAt != 0 && t.gate.now.Sub(t.expiredAt) < MaxWait }
 
 // Drain empties the queue of a connection that has failed.
-func (t *Turnstile[T]) Drain() []T {
-	return t.gate.removeOldest(func(*lane[T], *waiting[T]) bool { return true })
+func (t *Turnstile[T]) Drain() (calls []T) {
+	for _, w := range t.gate.removeOldest(t.stale, func(*lane[T], *waiting[T]) bool { return true }) {
+		calls = append(calls, w.call)
+	}
+	t.stale = nil
+	return calls
 }

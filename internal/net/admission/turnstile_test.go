@@ -372,3 +372,20 @@ func TestNoRangeIsSilentBecauseItsNodeIsFar(t *testing.T) {
 		inFlight = append(inFlight, g.Sent(Flow(ms%7), WriteCost))
 	}
 }
+
+// Its client is too busy with earlier refusals to make any more.
+func TestAQueueFullOfStaleCallsLeavesNoCreditUnused(t *testing.T) {
+	g, ticket := shutTurnstile(true)
+	g.Wait(0, "a", WriteCost, at(0))
+	g.Advance(at(MaxWait))
+	wantCalls(t, g.Expire(), "a")
+	for g.Wait(0, "", WriteCost, at(MaxWait)) {
+	}
+	g.Advance(at(MaxWait + standingWait))
+	wantCalls(t, g.Expire())
+	g.Answered(ticket, false)
+	wantCalls(t, release(g))
+	if !g.Open(0, WriteCost) {
+		t.Error("a new call can neither go nor wait")
+	}
+}
