@@ -62,13 +62,13 @@ func (d *coreDivision) leave(cores []int) error {
 	return confine(os.Getpid(), &ours)
 }
 
-// squeeze confines the processes to a core for every three of them, and this process to all the others.
+// squeeze confines the processes to a core for every five of them, and this process to all the others.
 func (d *coreDivision) squeeze(pids []int) error {
 	if len(d.nodes) == 0 {
 		return nil
 	}
 	var few unix.CPUSet
-	cores := d.nodes[:min((len(pids)+2)/3, len(d.nodes))]
+	cores := d.nodes[:min((len(pids)+4)/5, len(d.nodes))]
 	for _, core := range cores {
 		few.Set(core)
 	}
