@@ -110,6 +110,11 @@ func (t *Turnstile[T]) Wait(flow Flow, call T, cost Cost, now clock.Time) (queue
 	return true
 }
 
+// Swamped reports whether the queue is full in a lasting overload, and there is no credit to lend.
+func (t *Turnstile[T]) Swamped() bool {
+	return t.Waiting() >= maxWaiting && t.sheds() && t.gate.inFlight >= t.gate.limit()
+}
+
 // Release takes from the queue the calls for which there is credit, and counts them as Sent.
 func (t *Turnstile[T]) Release() []Pass[T] { return t.gate.release(nil) }
 
