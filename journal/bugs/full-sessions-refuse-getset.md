@@ -1,6 +1,4 @@
-# `GETSET` can be refused because sessions take too much memory (open)
-
-Status: open.
+# `GETSET` could be refused because sessions took too much memory
 
 **How it showed.** While a node's sessions took over 3/32 of its `--memory`, a `GETEX` got `TRYAGAIN`, for up to 10 s after the load had gone. So could a `GETSET`, `GETDEL` or `SET` with `GET` of a key that others keep writing.
 So could a read behind a write of its key, and with it the writes behind that read. docs/guarantees.md says that a new write is never turned away for this.
@@ -17,12 +15,18 @@ With nodes paused in turn, no value of 3,123 was lost or returned twice. The sim
 The refusal and the first fix remain for when a node's sessions take 9/32 of its memory, which needs a flood that is not paced, as through a node of 0.1.0.
 Beside floods of new sessions that kept values of 256 bytes, none of 201 pipelines of `SET`, `GETEX` and `GETSET` failed, and a node of 128 MiB took up to 90 MiB. Beside plain floods at such a leader, 26 of 56 had failed before. The cost is that of pacing: at most 2,000 such new sessions a second for each 128 MiB.
 
-**What is left.** A write that destroys a value of over 256 bytes, if others write the key between its tries. Its session must keep that value, and it is refused while its leader's sessions take over 3/64 of its memory, or a follower's over 3/32.
+**What was left.** A write that destroys a value of over 256 bytes, if others write the key between its tries. Its session must keep that value, and it is refused while its leader's sessions take over 3/64 of its memory, or a follower's over 3/32.
 Pacing those too, by their room, was tried in place of that refusal. With 30 connections that destroyed values of 256 KiB, the sessions of a node of 128 MiB took 39 MiB in place of 6, and the node 142 in place of 84.
 Beside them 3 of 10 pipelines of short values failed and a `drover put` took up to 1 s, where none of 88 had failed and it took 0.1 s. A turn cannot be long enough for such a value, so it was not kept. To take the write and not keep its value would lose that value if the answer were lost, which is worse than a refusal.
 The results could be kept on disk alone, where the sessions' records have them already. A retry would then have to read its answer from there. That has not been tried.
 
-**Test.** `TestNoWriteOfALongValueIsRefusedBecauseSessionsTakeTooMuchMemory`, which is expected to fail. For what is mended, `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory`,
+**Third fix.** A session's turns now cover a room of up to 4 KiB, which is a value of 2 KiB. Longer values have 3/64 of the memory to themselves, where any sessions had counted against that.
+So a steady load of plain writes no longer shuts them out.
+
+**What no design ends.** A value that must be recoverable for 5 s takes room for that long, in memory or on disk, and every snapshot of its range carries it. So a longer one still waits in the ledger, and is then refused as overload,
+while such values fill their room or a node of the range is so full that it paces new sessions. docs/guarantees.md states that. Keeping them on disk would raise the limit, and was not built.
+
+**Test.** `TestNoWriteOfALongValueIsRefusedBecauseSessionsTakeTooMuchMemory`, `TestWhatABudgetAllows`, `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory`,
 `TestAFloodOfSessionsThatKeepValuesIsTakenAndStaysWithinMemory` and `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory`.
 
 **Independent test** of the first fix. A flood of new sessions held three real nodes around the limit, while they were killed, stopped and paused, and the range was split. 16 connections sent 306,000 `GETSET`s, `GETDEL`s and `SET`s with `GET`, alone and in pipelines, of values up to 600 bytes.
