@@ -163,7 +163,6 @@ Written by `go run ./tools/journal`.
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
-- [`GETSET` can be refused because sessions take too much memory (open)](bugs/full-sessions-refuse-getset.md)
 - [A growth under a silent name server makes voters that their peers cannot reach (open)](bugs/growth-needs-a-name-server.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
@@ -176,7 +175,6 @@ Written by `go run ./tools/journal`.
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
-- [A starved node refuses some of a bulk load (open)](bugs/starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
@@ -295,6 +293,7 @@ Written by `go run ./tools/journal`.
 - [A leader with a full disk kept its range if its successor was slow](bugs/full-leader-keeps-its-range.md)
 - [A log that filled during a recovery lost a write that had survived](bugs/full-log-loses-a-write-during-recovery.md)
 - [An overload that overflows the queues between nodes deposes leaders](bugs/full-queues-depose-leaders.md)
+- [`GETSET` could be refused because sessions took too much memory](bugs/full-sessions-refuse-getset.md)
 - [`FuzzMessage` fuzzed nothing](bugs/fuzz-message-fuzzes-nothing.md)
 - [A healthy cluster deleted a value for `GETDEL`, and threw the reply away](bugs/getdel-drops-its-value.md)
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
@@ -489,6 +488,7 @@ Written by `go run ./tools/journal`.
 - [A token vouched for a disk from before a run that it had not seen](bugs/stale-token-vouches.md)
 - [With two stalled disks, writes ended as unknown long after the majority was lost](bugs/stalled-majority-holds-a-write.md)
 - [With two stalled disks, writes ended as unknown in place of being refused](bugs/stalled-majority-takes-writes.md)
+- [A starved node refused some of a bulk load](bugs/starved-node-refuses-a-bulk-load.md)
 - [Without a planner, the status called nodes with stalled disks live, and hid their ranges](bugs/status-hides-stalled-disks.md)
 - [Without the system range, `status` can omit an unfinished restore](bugs/status-omits-a-restore.md)
 - [SIGTERM dropped the replies to commands that it had applied](bugs/stop-drops-replies.md)
