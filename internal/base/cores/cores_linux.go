@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,4 +26,13 @@ func Usable() int {
 		return runtime.NumCPU()
 	}
 	return min(allowed.Count(), quota)
+}
+
+// Share gives the caller's core to a thread that waits for it, if the caller's time slice is over. It costs a short system call.
+//
+// Until it had a precise timer for that, Linux ended a slice only at its next tick, up to 4 ms late. But it also looks whenever a thread
+// asks for its own CPU time. Unlike a yield, that gives up none of the thread's fair share. See journal/decisions/staying-awake.md.
+func Share() {
+	var used unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
 }
