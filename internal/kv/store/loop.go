@@ -31,6 +31,9 @@ type Loop struct {
 	// would otherwise take all its peers for silent, and they it, and each of its ranges would add an election to the work. It may be nil.
 	Exchange func()
 
+	// Stepped follows each step of a Turn, unless it is nil.
+	Stepped func()
+
 	store *Store
 	now   clock.Time
 	first int // The shard at which its turns begin.
@@ -67,6 +70,9 @@ func (s *Store) Turn() clock.Time { return s.soleLoop.Turn() }
 func (l *Loop) Turn() clock.Time {
 	l.Begin()
 	for since := l.now; l.Step(); {
+		if l.Stepped != nil {
+			l.Stepped()
+		}
 		if l.Exchange != nil && l.now.Sub(since) > tendEvery {
 			l.Exchange()
 			l.stepSystem()

@@ -154,7 +154,17 @@ func TestASpareLoopTakesOverFromOneThatIsHeldUp(t *testing.T) {
 		return clock.Never
 	}
 	defer runLoop(t, l)()
+	keepWriting(t, l)
 	<-overlapped
+}
+
+// keepWriting hands l a write now and then, until the test ends.
+func keepWriting(t *testing.T, l *loop) {
+	go func() {
+		for clock.Sleep(t.Context(), longRound) {
+			l.submit([]submission{{call: new(transport.Call)}})
+		}
+	}()
 }
 
 func TestAnUnreadableLogEndsAllLoopsFromASpareOne(t *testing.T) {
@@ -166,6 +176,7 @@ func TestAnUnreadableLogEndsAllLoopsFromASpareOne(t *testing.T) {
 	l.store, l.peers = new(idleStore), noPeers{}
 	l.turns[0] = func() clock.Time { time.Sleep(10 * longRound); return 0 }
 	l.turns[1] = func() clock.Time { panic(replica.ErrUnreadable) }
+	keepWriting(t, l)
 	if err := l.run(t.Context()); !errors.Is(err, replica.ErrUnreadable) {
 		t.Errorf("got %v", err)
 	}
@@ -174,15 +185,15 @@ func TestAnUnreadableLogEndsAllLoopsFromASpareOne(t *testing.T) {
 func TestASpareLoopMakesNoRoundWhileTheFirstKeepsUp(t *testing.T) {
 	var s spares
 	s.began.Store(int64(time.Second))
-	if _, ok := s.claim(time.Minute); ok {
+	if s.claim(time.Minute) {
 		t.Error("it began a round while the first loop was waiting for input")
 	}
 	s.firstBusy.Store(true)
-	if _, ok := s.claim(time.Second + longRound/2); ok {
+	if s.claim(time.Second + longRound/2) {
 		t.Error("it began a round beside a short one")
 	}
-	_, first := s.claim(time.Second + longRound)
-	if _, second := s.claim(time.Second + longRound); !first || second {
+	first, second := s.claim(time.Second+longRound), s.claim(time.Second+longRound)
+	if !first || second {
 		t.Errorf("of two spares, the first began a round: %v, and the second: %v", first, second)
 	}
 }
