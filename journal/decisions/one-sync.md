@@ -33,7 +33,22 @@ The parity is a file's second and third pages, so that a file of either format b
 | Recycled | 302 to 348 | 923 to 1,200 | 172 to 183 | 559 to 672 |
 | New | 577 to 626 | 1,728 to 2,455 | 176 to 196 | 1,294 to 1,341 |
 
-Parity's own cost, a capped disk and direct I/O were not measured.
+## Large frames carry their parity with them
+The segment's page of parity is a request of its own, and [the disk of `grow` is full at 22,000 requests a second](staying-awake.md). Leaving that page out took the median write on ten nodes from 5.9 ms to 3.6.
+A cloud disk is also sold by the request.
+
+So a frame of over a page is *balanced*: it ends with eight sectors that bring the exclusive or of each of its columns to zero. It mends any one bad page by itself, and leaves the segment's parity right as it is. It is one write and one flush.
+
+| Option | Why not |
+|---|---|
+| Write the segment's parity only now and then | The newest frames could not be mended, and after a power cut those are the ones that matter |
+| Put the parity after the frame, and let the next frame overwrite it | A torn write would destroy the only parity of frames that were acknowledged |
+| Balance every frame | A write of 100 bytes would take 4.5 KB of the log. Small frames come from a node that is not busy |
+
+It costs 4 KB of the log for each such frame, a sixth to a third under `grow`'s load, which comes out of the retention. No more bytes are written.
+Parity that is behind no longer proves by itself that no frame follows. So if all 17 sectors after the last frame are damaged, Open reports damage where it could do without.
+
+*What failed:* with segments of 64 KB the log grew to 2.5 times its limit. The frame that ended a segment overran the file by that page, and was given 128 KB of filler for frames that would never come. It gets none.
 
 ## What failed
 An idle node writes a probe each second, and at first each took a sector where it had taken 32 bytes. The simulator's small logs then freed a segment every few seconds, and many scripts never settled.

@@ -156,17 +156,15 @@ type segment struct {
 	freshBytes, relocatedBytes int64
 }
 
-// frameAfter returns where the frame begins that follows one of s that ends at end.
-func (s *segment) frameAfter(end Position) Position {
-	return s.start + roundUp(end-s.start, s.number.alignment())
-}
+// frameAfter returns where the frame begins that follows f, which is one of s.
+func (s *segment) frameAfter(f frame) Position { return f.start + s.number.span(len(f.bytes)) }
 
 // capacity returns how many bytes of frames f takes without growing.
 func (f file) capacity() int64 {
 	if !f.number.stamped() {
 		return f.size
 	}
-	return (f.size/sectorBytes - paritySectors - 1) * bodyBytes // An old sector must follow the last frame, to show that it is the last.
+	return (f.size/sectorBytes - paritySectors - endSectors) * bodyBytes
 }
 
 // sizeFor returns the least size at which f has that capacity.
@@ -174,7 +172,7 @@ func (f file) sizeFor(capacity int64) int64 {
 	if !f.number.stamped() {
 		return capacity
 	}
-	return roundUp(int64(sectorsFor(int(capacity))+paritySectors+1)*sectorBytes, pageBytes)
+	return roundUp(int64(sectorsFor(int(capacity))+paritySectors+endSectors)*sectorBytes, pageBytes)
 }
 
 // UseSectors has the log go over to format 3, in which a Batch needs one sync. That takes a
@@ -236,7 +234,10 @@ func (l *Log) Synced() Position { return Position(l.synced.Load()) }
 func (l *Log) Unsynced() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return int64(l.appended() - l.Synced())
+	if l.writing != nil {
+		return int64(len(l.writing.frame.bytes) + len(l.pending.bytes))
+	}
+	return int64(len(l.pending.bytes))
 }
 
 // DiskBytes returns the size of all segment files, spare ones included.
@@ -301,7 +302,7 @@ func (l *Log) account(bytes int) {
 // or small frames would outgrow its retention. A frame that only relocates is free: see overdue.
 func (l *Log) accountOverhead(f frame) {
 	if head := l.head(); head.number.stamped() && l.charged {
-		l.account(headerBytes + int(head.frameAfter(f.end())-f.end()))
+		l.account(headerBytes + int(head.frameAfter(f)-f.end()))
 	} else if len(f.bytes) == headerBytes {
 		l.account(headerBytes)
 	}

@@ -19,7 +19,9 @@ import (
 //
 // A frame begins in a fresh sector, and a Position counts only bodies. The same sync writes one of the two pages of parity,
 // in turn, with the frame's stamp. It is the exclusive or of the segment's pages up to the end of that frame.
-// See journal/decisions/one-sync.md.
+//
+// That is a second request to the disk, so a frame of over a page is balanced instead: it ends with a page's worth of sectors that
+// bring its own exclusive or to zero. It then mends itself, and changes no parity. See journal/decisions/one-sync.md.
 const (
 	sectorBytes = 512
 	bodyBytes   = sectorBytes - 16
@@ -27,6 +29,12 @@ const (
 
 	pageSectors   = pageBytes / sectorBytes
 	paritySectors = 2 * pageSectors
+
+	// leastBalanced is how many sectors the smallest balanced frame has.
+	leastBalanced = 2*pageSectors + 1
+
+	// So many old sectors must follow the last frame, for one to show that it is the last although a page is bad.
+	endSectors = pageSectors + 1
 
 	// leastFileBytes reaches to the end of the parity.
 	leastFileBytes = 3 * pageBytes
@@ -43,6 +51,14 @@ func (n fileNumber) alignment() Position {
 		return bodyBytes
 	}
 	return headerBytes
+}
+
+// span returns the distance from the start of a frame of so many bytes to that of the next.
+func (n fileNumber) span(bytes int) Position {
+	if n.stamped() {
+		return Position(frameSectors(bytes)) * bodyBytes
+	}
+	return roundUp(Position(bytes), headerBytes)
 }
 
 // offsetOf returns where the file has the byte that lies so far into its segment.
@@ -71,10 +87,33 @@ func ParityOf(name string) (from, to int) {
 	return 0, 0
 }
 
+// BalanceOf returns where the named file has sectors that balance a frame, for tests that damage them.
+func BalanceOf(name string, content []byte) (offsets []int) {
+	n, _ := parseFileName(name)
+	stampOf := func(i int) stamp { return readStamp(content[placeOf(i)*sectorBytes:]) }
+	for i := leastBalanced; n.stamped() && (placeOf(i)+1)*sectorBytes <= len(content); i++ {
+		for back := 1; back <= pageSectors && stampOf(i-1).balanced() && stampOf(i-1) != stampOf(i); back++ {
+			if first := i - stampOf(i-1).sectors; first >= 0 && stampOf(first) == stampOf(i-1) {
+				offsets = append(offsets, placeOf(i-back)*sectorBytes)
+			}
+		}
+	}
+	return offsets
+}
+
 func roundUp[T ~int | ~int64 | ~uint64](n, unit T) T { return (n + unit - 1) / unit * unit }
 
 // sectorsFor returns how many sectors hold so many bytes of frames.
 func sectorsFor[T int | Position](bytes T) int { return int(roundUp(bytes, bodyBytes) / bodyBytes) }
+
+// frameSectors is sectorsFor one frame, with those that balance it.
+func frameSectors(bytes int) int {
+	n := sectorsFor(bytes)
+	if n+pageSectors >= leastBalanced {
+		n += pageSectors
+	}
+	return n
+}
 
 // A stamp names the frame with which a sector was written. That of filler is zero.
 type stamp struct {
@@ -82,7 +121,9 @@ type stamp struct {
 	sectors int
 }
 
-func (f *frame) stamp() stamp { return stamp{f.start, sectorsFor(len(f.bytes))} }
+func (f *frame) stamp() stamp { return stamp{f.start, frameSectors(len(f.bytes))} }
+
+func (st stamp) balanced() bool { return st.sectors >= leastBalanced }
 
 // A stamper makes and checks the stamps of one file.
 type stamper uint32
@@ -109,7 +150,11 @@ func (s stamper) read(b []byte, place int) (_ stamp, sound bool) {
 	if le.Uint32(b[sectorSumAt:]) != s.sum(b, place) {
 		return stamp{}, false
 	}
-	return stamp{Position(le.Uint64(b[bodyBytes:])), int(le.Uint32(b[bodyBytes+8:]))}, true
+	return readStamp(b), true
+}
+
+func readStamp(sector []byte) stamp {
+	return stamp{Position(le.Uint64(sector[bodyBytes:])), int(le.Uint32(sector[bodyBytes+8:]))}
 }
 
 // allSound reports whether no sector is damaged in b, which was read at offset.
@@ -147,32 +192,38 @@ func (s stamper) parityPage(page []byte, turn int, p *parity, st stamp) write {
 	return write{page[:pageBytes], int64(first) * sectorBytes}
 }
 
-// stampedWrites returns the batch's frame as sectors, with filler to the end of the page, and the parity that includes it.
+// stampedWrites returns the batch's frame as sectors, with filler to the end of the page, and the parity if that changes.
 func (b *Batch) stampedWrites() []write {
 	buf, s, st := b.buffers, b.mark.salt.stamper(b.file.number), b.frame.stamp()
 	first := int(b.offset / bodyBytes)
 	size := (roundUp(first+st.sectors, pageSectors) - first) * sectorBytes
-	if room := (sectorsFor(cap(b.frame.bytes)) + pageSectors) * sectorBytes; cap(buf.sectors) < size || cap(buf.sectors) > max(2*room, 2*maxIdleBufferBytes) {
+	if room := (frameSectors(cap(b.frame.bytes)) + pageSectors) * sectorBytes; cap(buf.sectors) < size || cap(buf.sectors) > max(2*room, 2*maxIdleBufferBytes) {
 		buf.sectors = make([]byte, room)
 	}
-	out := buf.sectors[:size]
+	out, own := buf.sectors[:size], sectorsFor(len(b.frame.bytes))
 	for i := range size / sectorBytes {
-		if i < st.sectors {
-			s.put(out[i*sectorBytes:], placeOf(first+i), b.frame.bytes[i*bodyBytes:], st)
-		} else {
-			s.put(out[i*sectorBytes:], placeOf(first+i), nil, stamp{})
+		body, its := []byte(nil), stamp{}
+		if i < own {
+			body, its = b.frame.bytes[i*bodyBytes:], st
+		} else if i < st.sectors {
+			body, its = buf.frame[(first+i)%pageSectors*sectorBytes:], st
 		}
+		s.put(out[i*sectorBytes:], placeOf(first+i), body, its)
+		buf.frame.add(out[i*sectorBytes:][:bodyBytes], int64(first+i)*sectorBytes)
 	}
-	buf.frame.add(out[:st.sectors*sectorBytes], int64(first)*sectorBytes)
-	buf.segment.add(buf.frame[:], 0)
-	buf.turn = 1 - buf.turn
 
 	writes := buf.writes[:0]
 	if before := (pageSectors - first) * sectorBytes; 0 < before && before < size { // The parity lies between.
 		writes = append(writes, write{out[:before], int64(first) * sectorBytes})
 		out, first = out[before:], pageSectors
 	}
-	return append(writes, write{out, int64(placeOf(first)) * sectorBytes}, s.parityPage(buf.segment[:], buf.turn, &buf.segment, st))
+	writes = append(writes, write{out, int64(placeOf(first)) * sectorBytes})
+	if st.balanced() {
+		return writes
+	}
+	buf.segment.add(buf.frame[:], 0)
+	buf.turn = 1 - buf.turn
+	return append(writes, s.parityPage(buf.segment[:], buf.turn, &buf.segment, st))
 }
 
 // readSectors returns the sectors of f that hold so many bytes from that distance into its segment, and where they begin.

@@ -299,6 +299,89 @@ func TestABatchIsOneSyncInSectors(t *testing.T) {
 	}
 }
 
+// largeFrames returns a log whose frames are balanced, all or all but one.
+func largeFrames(t *testing.T, third int) (*memfs.FS, *raftlog.Log, []int) {
+	fs, sizes := memfs.New(), []int{4000, 9000, third, 4500, 13_000}
+	l := open(t, fs, raftlog.Options{SegmentBytes: 512 << 10})
+	for _, size := range sizes {
+		add(l.Group(2), size)
+		flush(t, l)
+	}
+	return fs, l, sizes
+}
+
+func TestALargeBatchIsOneWriteInSectors(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, raftlog.Options{})
+	churn(t, l, 100, everything)
+	writes := 0
+	fs.SetHook(func(op memfs.Op, _ string) error {
+		if op == memfs.Write {
+			writes++
+		}
+		return nil
+	})
+	add(l.Group(2), 4000)
+	flush(t, l)
+	if writes != 1 {
+		t.Errorf("it took %d", writes)
+	}
+}
+
+func TestBalancedFramesOutlastAnyBadPageInSectors(t *testing.T) {
+	for _, third := range []int{100, 5000} {
+		sound, l, sizes := largeFrames(t, third)
+		name, _ := l.LocateEnd()
+		for page := 0; page < len(sound.Content(name)); page += 4096 {
+			fs := sound.Clone()
+			for sector := range 8 {
+				fs.Zero(name, page+sector*512)
+			}
+			g := open(t, fs, small).Group(2)
+			for n, size := range sizes {
+				i := ranges.Index(n + 1)
+				if got, err := g.Entries(i, i+1, 0); err != nil || !sameEntry(got[0], entry(i, 1, size)) {
+					t.Fatalf("without the page at %d, entry %d is wrong: %v", page, i, err)
+				}
+			}
+		}
+	}
+}
+
+// The segment's parity knows nothing of them, so it must not pass for proof that they were never synced.
+func TestBalancedFramesThatAreWipedOutAreDamageInSectors(t *testing.T) {
+	sound, l, _ := largeFrames(t, 100)
+	name, offset, _ := l.Group(2).Locate(4)
+	offset -= offset % 512
+	for end := offset; end <= len(sound.Content(name)); end += 512 {
+		fs := sound.Clone()
+		fs.Corrupt(name, func(b []byte) []byte { clear(b[offset:]); return b[:end] })
+		if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
+			t.Fatalf("zeros from %d to the file's end at %d give %v", offset, end, err)
+		}
+	}
+}
+
+func TestTheScrubReadsWhatBalancesAFrameInSectors(t *testing.T) {
+	sound, l, sizes := largeFrames(t, 5000)
+	name, _ := l.LocateEnd()
+	offsets := raftlog.BalanceOf(name, sound.Content(name))
+	if len(offsets) != 8*len(sizes) {
+		t.Fatalf("%d sectors balance %d frames", len(offsets), len(sizes))
+	}
+	for _, offset := range offsets {
+		fs := sound.Clone()
+		l := open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
+		scrub(l)
+		before := l.DamagedFiles()
+		fs.Zero(name, offset)
+		scrub(l)
+		if before != 0 || l.DamagedFiles() != 1 {
+			t.Fatalf("the scrub finds %d bad files before byte %d is damaged, and %d after", before, offset, l.DamagedFiles())
+		}
+	}
+}
+
 func TestALogChangesItsFormatThroughACrashAtEveryStep(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

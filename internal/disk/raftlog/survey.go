@@ -3,6 +3,8 @@ package raftlog
 import (
 	"crypto/subtle"
 	"slices"
+
+	"github.com/drover-kv/drover/internal/base/mutant"
 )
 
 // A sectorState says what Open has found in a sector.
@@ -23,6 +25,7 @@ type surveyed struct {
 func (s surveyed) usable() bool { return s.state == newSector || s.rebuilt }
 
 func isDamaged(s surveyed) bool { return s.state == damagedSector }
+func isOld(s surveyed) bool     { return s.state == oldSector }
 
 // A survey is what the stamps say of one segment in format 3.
 type survey struct {
@@ -50,7 +53,7 @@ func newSurvey(s *segment, stamper stamper, raw, bodies []byte) *survey {
 		var found surveyed
 		if st, sound := stamper.read(raw[place*sectorBytes:], place); sound && st.start >= s.start {
 			found = surveyed{stamp: st, state: newSector}
-		} else if sound {
+		} else if sound || mutant.On("damaged-sector-passes-for-old") {
 			found.state = oldSector
 		}
 		if isParity(place) {
@@ -72,56 +75,70 @@ func (v *survey) reach(p surveyed) int {
 	return sectorsFor(p.start-v.start) + p.sectors
 }
 
-// rebuild puts right each body that is the only one missing from a sector of parity. Each of those says
-// for itself how far it reaches, so a page of parity that is torn still serves.
+// rebuild puts right each body that is the only one missing from a sector of parity, or from a column of a balanced frame.
+// Each sector of parity says for itself how far it reaches, so a page of parity that is torn still serves.
 func (v *survey) rebuild() {
-	for n := range 2 * paritySectors { // What one page rebuilds may be what the other lacked.
-		p := n % paritySectors
-		reach := v.reach(v.parity[p])
-		if reach > len(v.sectors) {
-			continue
+	for range 2 { // What one rebuilds may be what another lacked.
+		for p, s := range v.parity {
+			v.rebuildColumn(p%pageSectors, v.reach(s), v.raw[(pageSectors+p)*sectorBytes:])
 		}
-		var missing []int
-		for i := p % pageSectors; i < reach; i += pageSectors {
-			if !v.sectors[i].usable() {
-				missing = append(missing, i)
+		var done stamp
+		for _, s := range v.sectors {
+			for i := 0; i < pageSectors && s.balanced() && s.stamp != done; i++ {
+				v.rebuildColumn(v.reach(s)-s.sectors+i, v.reach(s), nil)
 			}
+			done = s.stamp
 		}
-		if len(missing) != 1 {
-			continue
-		}
-		body := v.body(missing[0])
-		copy(body, v.raw[(pageSectors+p)*sectorBytes:])
-		for i := p % pageSectors; i < reach; i += pageSectors {
-			if i != missing[0] {
-				subtle.XORBytes(body, body, v.body(i))
-			}
-		}
-		v.sectors[missing[0]].rebuilt = true
 	}
+}
+
+// rebuildColumn is for one sector of each page, from the first given to before the last. Their exclusive or is sum.
+func (v *survey) rebuildColumn(from, to int, sum []byte) {
+	var missing []int
+	for i := from; i < to && to <= len(v.sectors); i += pageSectors {
+		if !v.sectors[i].usable() {
+			missing = append(missing, i)
+		}
+	}
+	if len(missing) != 1 {
+		return
+	}
+	body := v.body(missing[0])
+	clear(body[copy(body, sum):])
+	for i := from; i < to; i += pageSectors {
+		if i != missing[0] {
+			subtle.XORBytes(body, body, v.body(i))
+		}
+	}
+	v.sectors[missing[0]].rebuilt = true
 }
 
 // neverSynced reports whether there is proof that no sync of a frame at that position has returned:
 // a sector that it would have written is still as it was before. Damage proves nothing.
 func (v *survey) neverSynced(at Position) bool {
-	first, count := sectorsFor(at-v.start), 1
-	for _, s := range slices.Concat(v.parity[:], v.sectors[min(first, len(v.sectors)):]) {
+	first, its := sectorsFor(at-v.start), stamp{}
+	rest := v.sectors[min(first, len(v.sectors)):]
+	for _, s := range slices.Concat(v.parity[:], rest) {
 		if s.start > at {
 			return false // A frame is written only once the one before it is synced.
 		} else if s.start == at {
-			count = max(count, s.sectors)
+			its.sectors = max(its.sectors, s.sectors)
 		}
 	}
-	own := v.sectors[min(first, len(v.sectors)):min(first+count, len(v.sectors))]
+	oldWithin := func(n int) bool { return slices.ContainsFunc(rest[:min(n, len(rest))], isOld) }
 	behind := func(p surveyed) bool { return p.state != damagedSector && v.reach(p) <= first }
-	return slices.ContainsFunc(own, func(s surveyed) bool { return s.state == oldSector }) ||
-		slices.ContainsFunc(v.parity[:pageSectors], behind) && slices.ContainsFunc(v.parity[pageSectors:], behind)
+	switch {
+	case oldWithin(max(its.sectors, 1)):
+		return true
+	case its.balanced(), its.sectors == 0 && !oldWithin(leastBalanced):
+		return false // It may have been one that writes no parity.
+	}
+	return slices.ContainsFunc(v.parity[:pageSectors], behind) && slices.ContainsFunc(v.parity[pageSectors:], behind)
 }
 
-// foundDamage reports whether the segment, whose last frame is given, has anything wrong that no power cut explains.
-func (v *survey) foundDamage(last frame) bool {
-	return slices.ContainsFunc(v.parity[:], isDamaged) || slices.ContainsFunc(v.sectors[:sectorsFor(last.end()-v.start)], isDamaged) ||
-		slices.ContainsFunc(v.sectors[:sectorsFor(last.start-v.start)], func(s surveyed) bool { return s.state == oldSector })
+// foundDamage reports whether the segment has anything wrong that no power cut explains, given the sectors of its last frame.
+func (v *survey) foundDamage(lastFrom, used int) bool {
+	return slices.ContainsFunc(v.parity[:], isDamaged) || slices.ContainsFunc(v.sectors[:used], isDamaged) || slices.ContainsFunc(v.sectors[:lastFrom], isOld)
 }
 
 // A repair is what Open must write to one segment.
@@ -158,8 +175,11 @@ func (v *survey) pages(used int, wanted func(i int) bool) repair {
 func (r *recovery) closeSurvey(last frame, isHead bool) {
 	v := r.survey
 	last.start = max(last.start, v.start)
-	lastFrom, used := sectorsFor(last.start-v.start), sectorsFor(last.end()-v.start)
-	if v.foundDamage(last) {
+	lastFrom, used := sectorsFor(last.start-v.start), sectorsFor(v.frameAfter(last)-v.start)
+	if used > len(v.sectors) { // The file has lost its end.
+		used = len(v.sectors)
+		r.markDamaged(v.segment)
+	} else if v.foundDamage(lastFrom, used) {
 		r.markDamaged(v.segment)
 	}
 	for i := range used {

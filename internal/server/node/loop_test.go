@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -153,13 +155,14 @@ func TestASpareLoopTakesOverFromOneThatIsHeldUp(t *testing.T) {
 		}
 		return clock.Never
 	}
-	defer runLoop(t, l)()
 	keepWriting(t, l)
+	defer runLoop(t, l)()
 	<-overlapped
 }
 
 // keepWriting hands l a write now and then, until the test ends.
 func keepWriting(t *testing.T, l *loop) {
+	l.meter = newMeter(prometheus.NewRegistry())
 	go func() {
 		for clock.Sleep(t.Context(), longRound) {
 			l.submit([]submission{{call: new(transport.Call)}})

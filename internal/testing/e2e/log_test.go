@@ -67,6 +67,9 @@ func dropParity(t *testing.T, n *localcluster.Node) {
 		content, err := os.ReadFile(path)
 		check(t, err)
 		from, to := raftlog.ParityOf(filepath.Base(path))
+		for _, offset := range raftlog.BalanceOf(filepath.Base(path), content) {
+			clear(content[offset:][:512])
+		}
 		clear(content[min(from, len(content)):min(to, len(content))])
 		check(t, os.WriteFile(path, content, 0o600))
 	}

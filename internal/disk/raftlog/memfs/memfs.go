@@ -213,6 +213,9 @@ func (m *FS) Corrupt(name string, damage func(content []byte) []byte) {
 func (m *FS) Content(name string) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.files[name] == nil {
+		return nil
+	}
 	return slices.Clone(m.files[name].data)
 }
 
@@ -240,6 +243,9 @@ func (m *FS) Misplace(name string, offset, from int) {
 func (m *FS) ZeroParity(name string) {
 	from, to := raftlog.ParityOf(name)
 	for offset := from; offset < to; offset += sectorBytes {
+		m.Zero(name, offset)
+	}
+	for _, offset := range raftlog.BalanceOf(name, m.Content(name)) {
 		m.Zero(name, offset)
 	}
 }
