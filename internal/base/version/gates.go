@@ -46,6 +46,9 @@ const (
 	// LogOnlyVoter is wire.KindSkip, by which a voter comes to acknowledge entries without data, and wire.KindTail.
 	LogOnlyVoter = V0_3
 
+	// BackedLogs is raftlog.State.Backed, by which a replica that has restarted may still invite such a voter.
+	BackedLogs = V0_3
+
 	// ControlStreams is HTTP/2 on the control lane, between any two nodes whose programs are of this version.
 	ControlStreams = V0_3
 

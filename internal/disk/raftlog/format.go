@@ -233,12 +233,27 @@ type record struct {
 	resumes  bool // For a relocation: an earlier piece holds the entries through prev.
 }
 
+const (
+	removedFlag = 1 << iota
+	backedFlag
+)
+
+func (s *State) flags() (flags byte) {
+	if s.Removed {
+		flags |= removedFlag
+	}
+	if s.Backed {
+		flags |= backedFlag
+	}
+	return flags
+}
+
 func (r *record) append(b []byte) []byte {
 	start := len(b)
 	b = append(b, 0, byte(r.kind))
 	b = codec.AppendUint(b, r.group)
 	b = codec.AppendUint(b, r.state.Replica)
-	b = codec.AppendBool(b, r.state.Removed)
+	b = append(b, r.state.flags())
 	b = codec.AppendUint(b, r.state.Term)
 	b = codec.AppendUint(b, r.state.Vote)
 	b = codec.AppendUint(b, r.state.Commit)
@@ -263,12 +278,14 @@ func readRecord(b []byte) (rec record, size int, ok bool) {
 		return record{}, 0, false
 	}
 	r := codec.NewReader(b[1:size])
+	kind, group, replica, flags := codec.Uint[recordKind](r), codec.Uint[ranges.RangeID](r), codec.Uint[ranges.ReplicaID](r), codec.Uint[byte](r)
 	rec = record{
-		kind:  codec.Uint[recordKind](r),
-		group: codec.Uint[ranges.RangeID](r),
+		kind:  kind,
+		group: group,
 		state: State{
-			Replica: codec.Uint[ranges.ReplicaID](r),
-			Removed: r.Bool(),
+			Replica: replica,
+			Removed: flags&removedFlag != 0,
+			Backed:  flags&backedFlag != 0,
 			Term:    codec.Uint[ranges.Term](r),
 			Vote:    codec.Uint[ranges.ReplicaID](r),
 			Commit:  codec.Uint[ranges.Index](r),

@@ -12,6 +12,7 @@ import (
 type State struct {
 	Replica ranges.ReplicaID
 	Removed bool // A tombstone: it bars Replica and all lower IDs, for ever.
+	Backed  bool // Another voter has with its data all that this one has committed. Version 0.2.0 would take it for Removed.
 	Term    ranges.Term
 	Vote    ranges.ReplicaID
 	Commit  ranges.Index // As last appended, so it may be below Truncated.

@@ -35,6 +35,7 @@ func (r *Replica) heardLogOnly(from ranges.ReplicaID, index ranges.Index, extra 
 	ack := raftgroup.NewMessage(raftpb.MsgAppResp, from, r.Self, r.Term)
 	ack.Index = new(uint64(logonly.Counts(&r.Own, index)))
 	r.heardFollower(from, ack, extra)
+	r.disk.needed = max(r.disk.needed, r.copies.Hold(&r.Own))
 	r.afterSync(heldMessage{raft: ack})
 }
 

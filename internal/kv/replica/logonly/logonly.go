@@ -21,7 +21,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
@@ -30,24 +32,50 @@ import (
 // MaxTailBytes bounds one Tail. The candidate's next try gets the next.
 const MaxTailBytes = 4 * view.MaxEntryBytes
 
-// Copies is whether a replica knows that another voter has, with its data, all that it has committed. A replica that has
-// just been opened does not, since it may have led with the help of a voter that has only a log.
-type Copies struct{ second bool }
+// Copies is whether a replica knows that another voter has, with its data, all that it has committed.
+// Its log says so too, as Own.Backed, so that it still knows after a restart.
+//
+// Invariant: when an acknowledgement is Counted, the log durably does not say so. The simulator's check of rule 1 covers that.
+type Copies struct {
+	second bool
+	held   int32 // Acknowledgements between Hold and Counted.
+}
+
+func (c *Copies) learn(o *view.Own) {
+	c.second = true
+	if !o.Backed && c.held == 0 && o.Settings.ClusterVersion >= version.BackedLogs {
+		o.Backed = true
+		o.Log.Append(o.HardState(), nil) // Nothing waits for it.
+	}
+}
 
 // HeardLeader follows a message from the present leader, which has data and all that has committed.
-func (c *Copies) HeardLeader() { c.second = true }
+func (c *Copies) HeardLeader(o *view.Own) { c.learn(o) }
 
 // HeardFollower follows an acknowledgement through index, from a follower that had data when it sent that.
 // The follower's Match would not do: a late answer may be from before it skipped.
 func (c *Copies) HeardFollower(o *view.Own, from ranges.ReplicaID, index ranges.Index) {
-	if !c.second && index >= o.Commit {
-		member, _ := o.Desc().Replica(from)
-		c.second = member.Role != ranges.Learner
+	if o.Backed || index < o.Commit {
+		return
+	}
+	if member, _ := o.Desc().Replica(from); member.Role != ranges.Learner {
+		c.learn(o)
 	}
 }
 
-// Counted follows a leader's use of an acknowledgement from a voter that has only a log.
-func (c *Copies) Counted() { c.second = c.second && mutant.On("second-voter-skips") }
+// Hold takes an acknowledgement from a voter that has only a log. It returns how far the leader's
+// log must be synced, besides its entries, before that is Counted.
+func (c *Copies) Hold(o *view.Own) raftlog.Position {
+	c.held++
+	if !o.Backed || mutant.On("second-voter-skips") {
+		return 0
+	}
+	o.Backed = false
+	return o.Log.Append(o.HardState(), nil)
+}
+
+// Counted follows the leader's use of that acknowledgement.
+func (c *Copies) Counted() { c.held, c.second = c.held-1, false }
 
 // Invitation returns the wire.KindSkip that asks a voter to go on without its data.
 func (c Copies) Invitation(o *view.Own) wire.Message {
@@ -56,7 +84,7 @@ func (c Copies) Invitation(o *view.Own) wire.Message {
 		Kind: wire.KindSkip, Desc: s.Desc, Sum: &wire.Sum{Openings: string(s.Openings().Append(nil))},
 		Extra: wire.Extra{Term: s.Term, Commit: s.Applied, CommitTerm: s.AppliedTerm},
 	}
-	if c.second {
+	if c.second || o.Backed {
 		m.Extra.Hold = s.Applied
 	}
 	return m

@@ -51,6 +51,7 @@ type Own struct {
 	Term   ranges.Term
 	Vote   ranges.ReplicaID
 	Commit ranges.Index
+	Backed bool                // What the log is to say of logonly.Copies, which alone changes it.
 	State  *statemachine.State // What it has applied.
 	Log    *raftlog.Group
 
@@ -98,7 +99,7 @@ func (o *Own) HardState() raftlog.State {
 	if mutant.On("commit-not-stored") {
 		return raftlog.State{Replica: o.Self, Term: o.Term, Vote: o.Vote}
 	}
-	return raftlog.State{Replica: o.Self, Term: o.Term, Vote: o.Vote, Commit: o.Commit, Receipt: o.Receipt()}
+	return raftlog.State{Replica: o.Self, Term: o.Term, Vote: o.Vote, Commit: o.Commit, Backed: o.Backed, Receipt: o.Receipt()}
 }
 
 // CommitHint returns what another replica needs to learn how far the log has committed.
