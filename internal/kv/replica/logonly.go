@@ -39,29 +39,31 @@ func (r *Replica) heardLogOnly(from ranges.ReplicaID, index ranges.Index, extra 
 	r.afterSync(heldMessage{raft: ack})
 }
 
-// giveTail answers a request for a pre-vote at such a voter.
-func (r *Replica) giveTail(candidate ranges.Replica, request *raftpb.Message, hint wire.Extra) {
-	r.handleReady()
-	tail := logonly.Tail(&r.Own, request, hint.Commit)
+// giveTail sends an append, unless it is nil, with the entries that follow. This replica does not lead.
+func (r *Replica) giveTail(to ranges.Replica, tail *raftpb.Message) {
 	if tail == nil {
 		return
 	}
 	first, end := ranges.Index(tail.GetIndex())+1, LogEnd(r.Log)
 	send := func(entries []*raftpb.Entry, err error) {
-		if err == nil && LogEnd(r.Log) == end { // Otherwise the candidate asks again. The log has noted any damage.
+		if err == nil && LogEnd(r.Log) == end { // Otherwise there is another try. The log has noted any damage.
 			tail.Entries = entries
-			r.sendTo(candidate.ID, wire.Message{Kind: wire.KindTail, Raft: tail})
+			r.sendTo(to.ID, wire.Message{Kind: wire.KindTail, Raft: tail})
 			r.Wake()
 		}
 	}
+	if first > r.Log.Last() {
+		send(nil, nil)
+		return
+	}
 	if fetch := r.Log.Fetch(first, r.Log.Last()+1, logonly.MaxTailBytes); fetch != nil {
-		r.env.ReadBacklog(candidate.Node, fetch.Do, func() { send(r.Log.FinishFetch(fetch)) })
+		r.env.ReadBacklog(to.Node, fetch.Do, func() { send(r.Log.FinishFetch(fetch)) })
 		return
 	}
 	send(r.Log.Entries(first, r.Log.Last()+1, logonly.MaxTailBytes))
 }
 
-// takeTail lengthens a candidate's log. The sender does not lead, and gets no support.
+// takeTail lengthens the log of a replica without a leader. The sender does not lead, and gets no support.
 func (r *Replica) takeTail(tail *raftpb.Message) {
 	r.handleReady()
 	m := logonly.TakeTail(&r.Own, tail)

@@ -177,6 +177,6 @@ func TakeTail(o *view.Own, tail *raftpb.Message) *raftpb.Message {
 		return nil
 	}
 	m := raftgroup.NewMessage(raftpb.MsgApp, ranges.ReplicaID(tail.GetFrom()), o.Self, max(term, o.Term))
-	m.Index, m.LogTerm, m.Entries = new(tail.GetIndex()), new(tail.GetLogTerm()), tail.Entries
+	m.Index, m.LogTerm, m.Commit, m.Entries = new(tail.GetIndex()), new(tail.GetLogTerm()), new(tail.GetCommit()), tail.Entries
 	return m
 }

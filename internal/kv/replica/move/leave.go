@@ -1,11 +1,15 @@
 package move
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
@@ -13,6 +17,7 @@ import (
 // that know it to have committed. If the leader is lost before it has said so, the others would go on waiting
 // for a majority of the old voters. So a follower works it out for itself: the leader syncs that entry before
 // it sends it, and says so. If the two are a quorum, the entry has committed once the follower acknowledges it.
+// If they are not, it relays the entry to the voters that it reaches, as the leader would have, and counts their acknowledgements.
 // See journal/bugs/followers-miss-the-end-of-a-move.md.
 
 // maxUnsent bounds the appends that wait for the leader's sync. Raft sends again what is dropped.
@@ -25,9 +30,9 @@ type departure struct {
 }
 
 // leaving reports whether this leader's log may hold an entry that leaves the joint configuration and has not been
-// applied. It commits with Change, which is of this term. Only a voter of both sets makes a quorum with one other.
+// applied. It commits with Change, which is of this term. Without an incoming leader, a majority of the new voters is one of the old too.
 func (m *Mover) leaving(lastChange ranges.Index) bool {
-	return m.Changing() && m.State.Desc.Joint() && lastChange > m.State.Applied && m.Member().Role == ranges.Voter
+	return m.Changing() && m.State.Desc.Joint() && lastChange > m.State.Applied && m.Member().Role != ranges.Incoming
 }
 
 // HoldsBack keeps an append until the leader has synced Change, and reports whether it must wait.
@@ -64,7 +69,8 @@ type Vouched struct {
 	leader       ranges.ReplicaID
 	term         ranges.Term
 	index        ranges.Index
-	acknowledged bool // This replica has synced it too, in that term.
+	acknowledged bool               // This replica has synced it too, in that term.
+	others       []ranges.ReplicaID // So have these, to which it has relayed it.
 }
 
 // Hear takes what Mover.Vouch has put into an append.
@@ -81,7 +87,41 @@ func (v *Vouched) Acknowledge(ack *raftpb.Message) {
 	}
 }
 
-// InferCommit has a replica that finds no majority conclude what its leader would have from that acknowledgement.
+// Relay returns the append, for a wire.KindTail, that asks another voter whether it has the entry. It is nil if there is none to pass on.
+func (v *Vouched) Relay(o *view.Own, to ranges.Replica) *raftpb.Message {
+	if to.ID == o.Self || to.ID == v.leader || to.Role == ranges.Learner {
+		return nil
+	}
+	return v.appendAfter(o, to.ID, v.index)
+}
+
+// appendAfter returns nil unless the leader of this very term could have sent that append.
+func (v *Vouched) appendAfter(o *view.Own, to ranges.ReplicaID, after ranges.Index) *raftpb.Message {
+	term, inLog := o.Log.Term(after)
+	if !v.acknowledged || o.Term != v.term || o.Commit >= v.index || !inLog || o.Settings.ClusterVersion < version.LogOnlyVoter {
+		return nil
+	}
+	m := raftgroup.NewMessage(raftpb.MsgApp, o.Self, to, v.term)
+	m.Index, m.LogTerm = new(uint64(after)), new(uint64(term))
+	if !mutant.On("relay-hides-the-commit") {
+		m.Commit = new(uint64(o.Commit)) // Whoever has the entry must know that the range is joint, or the old voters alone could elect it.
+	}
+	return m
+}
+
+// HearRelayed takes the answer to such an append. After a refusal it returns the next, to which the caller adds the entries.
+func (v *Vouched) HearRelayed(o *view.Own, from ranges.ReplicaID, answer *raftpb.Message, hasData bool) *raftpb.Message {
+	switch index := ranges.Index(answer.GetIndex()); {
+	case v.index == 0 || ranges.Term(answer.GetTerm()) != v.term:
+	case answer.GetReject():
+		return v.appendAfter(o, from, min(ranges.Index(answer.GetRejectHint()), index-1))
+	case index >= v.index && hasData && !slices.Contains(v.others, from):
+		v.others = append(v.others, from)
+	}
+	return nil
+}
+
+// InferCommit has a replica that finds no majority conclude what its leader would have from those acknowledgements.
 // It must have applied all that it knows to have committed, or its descriptor could be that of an earlier move.
 func (v *Vouched) InferCommit(o *view.Own) (from ranges.ReplicaID, hint wire.Extra, inferred bool) {
 	d := o.State.Desc
@@ -89,7 +129,7 @@ func (v *Vouched) InferCommit(o *view.Own) (from ranges.ReplicaID, hint wire.Ext
 		return 0, hint, false
 	}
 	stored := d.Quorum(func(other ranges.Replica) bool {
-		return other.ID == o.Self || other.ID == v.leader || (mutant.On("new-voters-alone-end-a-move") && other.Role == ranges.Outgoing)
+		return other.ID == o.Self || other.ID == v.leader || slices.Contains(v.others, other.ID) || (mutant.On("new-voters-alone-end-a-move") && other.Role == ranges.Outgoing)
 	})
 	if stored && !d.Quorum(func(other ranges.Replica) bool { return other.ID == o.Self || o.Peers.Peer(other.Node).Fit() }) {
 		return v.leader, wire.Extra{Term: v.term, Commit: v.index, CommitTerm: v.term}, true
