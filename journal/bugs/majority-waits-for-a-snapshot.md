@@ -14,9 +14,9 @@ The number of snapshots counts too: on four cores, under 1,000 tiny ones arrived
 **Fix.** The voter [acknowledges the log before it has its snapshot](../decisions/log-only-voter.md), and [a rolling restart waits for it](../decisions/catching-up.md).
 
 **What is left.** The range waits for the copy:
-- If the sender has heard from no other voter with data since it restarted. A durable note of each time that it leads with a bare log's help would mend that.
+- If the sender may have the only copy, since it has led with a bare log's help and heard from no voter with data since. That is on purpose.
 - If a split or a step of a move is in the log, and has not committed.
 - Once the voters without data on a node hold half of its log's limit. Sending the busiest ranges first would put that off.
 - Until the upgrade to 0.3.0 is finished.
 
-**Test.** The script `majority_waits_for_a_long_copy`. `restarted_sender_lets_nobody_skip` shows the first case, and is expected to fail.
+**Test.** The script `majority_waits_for_a_long_copy`. `restarted_sender_lets_a_voter_skip` and `restarted_leader_lets_a_voter_skip` have [a sender that has restarted](../decisions/log-only-voter.md#a-sender-that-has-restarted), which was such a case too.

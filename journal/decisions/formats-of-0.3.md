@@ -22,7 +22,8 @@ This entry fixes where each new field goes before any is built. **It is an agree
 | `LinkCredit` | The probe, as kind 66 | Whether it follows bulk, and in an answer the bytes that may follow it. [Why](followers-grant-credit.md) | The sender's own window |
 | `RangeLoops` | Nowhere | A lane in the descriptor was agreed, and [proved needless](several-loops.md) | |
 | `FiveReplicas` | The descriptor, tag 2 | The number of voters that the range should have: 3 or 5. A descriptor may then list up to six replicas. A move without a target only removes | 3 |
-| `LogOnlyVoter` | Two kinds of message. Tag 3 of the descriptor was agreed, and [is not used](log-only-voter.md) | One invites a voter to skip. The other carries the tail of its log to a voter that has data | None lacks data |
+| `LogOnlyVoter` | Two kinds of message. Tag 3 of the descriptor was agreed, and [is not used](log-only-voter.md) | One invites a voter to skip. The other carries the tail of its log to a voter that has data, or [the end of a move](../bugs/followers-miss-the-end-of-a-move.md) from one follower to another | None lacks data |
+| `BackedLogs` | A record of the Raft log | Bit 1 of the byte that says "removed": [another voter has the data](log-only-voter.md#a-sender-that-has-restarted) | A sender that has restarted lets nobody skip |
 | `Transactions` | A request with a new op; kinds of entry from 32 | `Key` is the first key, which routes it, and `Value` is a section: the conditions, and then the writes, each encoded as an entry encodes one. So sessions, stamps, forwarding and retries see one ordinary write | Refused as unsupported |
 | `TypedValues` | The header of a stored value | The eight bytes after the marker are a deadline, which is never negative. If their top bit is set, one byte of type follows them. Type 0 is a string, and is never written | A string |
 

@@ -10,7 +10,7 @@ if the voter skips to an entry that has not committed, if a second voter skips t
 ## The design
 A replica that has been sending a needed snapshot for 250 ms invites its receiver to skip to the sender's applied entry. The receiver becomes a [waiting replica](waiting-replicas.md), and keeps its old data until the snapshot has come.
 To it is attached an ordinary `Replica` that applies nothing and never campaigns. So votes, lease support, doubt and the checks for forks are the usual code, while the store, `drover recover` and a restart see only a log without data.
-Nothing on the disk is new. Package `logonly` has the rules.
+Package `logonly` has the rules.
 
 | Question | Chosen | The other way |
 |---|---|---|
@@ -19,7 +19,16 @@ Nothing on the disk is new. Package `logonly` has the rules.
 | Splits | It commits none either. The leader proposes neither while it needs such a voter | Have it apply splits without data. Its log of the whole would be the only second copy of the parts' last writes, and the whole's snapshot would drop that |
 | If it has the longest log | It answers a pre-vote with the next MiB that the candidate lacks, as an append in the term of its last entry | Wait for its snapshot, and elect it. That is the outage again |
 
-The price of keeping nothing on the disk is that a sender which has restarted, and has heard from no other voter with data since, lets nobody skip.
+## A sender that has restarted
+At first nothing was kept on the disk, so a sender that had restarted let nobody skip until it had heard from a voter with data. That was the voter that was down.
+
+| Option | Why, or why not |
+|---|---|
+| Infer it from the vote: a replica that has not led since its last leader knows that one to have the data | No new format, but it leaves out the third of a node's ranges that it led |
+| Note on the disk that the leader has counted a bare log, and take silence for a second copy | Silence is also what a new range, an only voter and an older log say |
+| **Keep in the log what the replica knows in memory** | Kept. One bit in a byte that every record has. It is cleared, and synced, before a bare log's acknowledgement counts, which waited for a sync anyway |
+
+A restart then changes nothing about the rule. The kept bug `restart-forgets-a-bare-log` has the script `second_voter_does_not_skip_after_a_restart`.
 
 ## How it is checked
 The simulator fails a run in which a second voter skips past what only one has with data, or a change commits without a majority that has data. Ordinary seeds skip 0.15 times each.
