@@ -65,6 +65,7 @@ type Mover struct {
 type progress struct {
 	progressAt      clock.Time    // When the snapshot last advanced, or the learner last gained.
 	applied         ranges.Index  // What the learner has both stored and applied.
+	advancedAt      clock.Time    // When that last rose.
 	leastLag        int64         // The nearest that the learner has come to the leader.
 	preferredLeader ranges.NodeID // Who should lead afterwards.
 	stuck           string
@@ -195,7 +196,8 @@ func (m *Mover) awaitLearner() (_ ranges.Step, reason string) {
 	case outrun && (d.Move.Priority < ranges.Drain || mutant.On("outrun-repair-abandoned")):
 		return ranges.Abandon, Outrun
 	case lost && m.Due(m.progressAt.Add(lostTargetAfter)), m.Due(m.progressAt.Add(stuckAfter)):
-		if !lost && m.applied != 0 && !slices.Contains(m.tooSlow, f.Peer.Node) {
+		trailed := m.advancedAt.Sub(m.progressAt) >= slowAfter // A disk that is too slow also seems to have stopped now and then.
+		if (!lost || trailed) && m.applied != 0 && !slices.Contains(m.tooSlow, f.Peer.Node) {
 			m.tooSlow = append(m.tooSlow, f.Peer.Node)
 		}
 		return ranges.Abandon, "no progress: " + stuck
@@ -216,7 +218,7 @@ func (m *Mover) noteLearner(now clock.Time, applied ranges.Index, lag int64) (ad
 	if m.applied == 0 || lag < m.leastLag {
 		m.leastLag, m.progressAt = lag, now
 	}
-	m.applied = applied
+	m.applied, m.advancedAt = applied, now
 	return true
 }
 
