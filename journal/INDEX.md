@@ -161,7 +161,6 @@ Written by `go run ./tools/journal`.
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
-- [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [A growth under a silent name server makes voters that their peers cannot reach (open)](bugs/growth-needs-a-name-server.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
@@ -272,6 +271,7 @@ Written by `go run ./tools/journal`.
 - [A flood on many connections holds up another client's new sessions](bugs/flood-takes-the-turns.md)
 - [Two floods took a small node past its memory](bugs/floods-take-uncounted-memory.md)
 - [A follower never supported a leader that had just restarted](bugs/follower-never-supports-a-restarted-leader.md)
+- [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
 - [A client with a password keeps all slots for handshakes](bugs/forged-retry-keeps-the-handshake-slots.md)
 - [A range forgets all its old sessions in one step](bugs/forgetting-sessions-stops-the-loop.md)
 - [A fork goes unnoticed if what would show it is gone](bugs/fork-beyond-comparison.md)
