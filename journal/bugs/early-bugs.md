@@ -239,7 +239,7 @@ In 14243 a leader whose storage takes nothing in holds a joint range for 2.8 s, 
 - *A joint range elected both of its faulty voters in turn* (14243). The incoming one applied nothing and held the range for 2.8 s, and then the outgoing one lost its appends for 2 s. Only a joint range has a majority with two faulty voters, and only if they are those two.
   The voters that stay now campaign first; `staying_voter_stands_first`. A changing voter can still win if its log is longer, or if the others abstain. We did not shorten either wait, since that would move leaderships in every overload.
 - *A late append bound a follower to a leader that had restarted without its data* (5451). Such a replica tells those that it hears from that it no longer leads, but this node heard nothing. Its peers shunned it for that, which would have freed the follower, but they had pardoned it during the election.
-  No pardon now holds for a node that shows no sign of hearing; `deaf_node_gets_no_pardon`. **One case remains,** which a script showed and no seed has. If only that range's messages to the node are lost, nobody shuns it, and the followers stay bound until it hears from one or gets the range map.
+  No pardon now holds for a node that shows no sign of hearing; `deaf_node_gets_no_new_support`. **One case remains,** which a script showed and no seed has. If only that range's messages to the node are lost, nobody shuns it, and the followers stay bound until it hears from one or gets the range map.
   To close that, an append would have to name its sender's boot, which changes a format.
 
 **A late report had the status call a sound range unavailable, for as long as it stayed idle.** Reports have no order. The planner took word that a node did not lead a range after newer word that it did, and nothing mentioned the range again.

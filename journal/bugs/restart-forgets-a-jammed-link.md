@@ -1,6 +1,4 @@
-# A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)
-
-Status: open.
+# A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on
 
 **How it showed.** An independent tester of [the fix for such a link](jammed-link-times-out-twice.md) had one real node of three dead, and the link between the others dropping packets of over 1,400 bytes, under writes of 3 KB.
 Once writes flowed again, one of the two was killed and started at once. The longest gap was 7.4 or 7.5 s in eight runs of eight, where 5 s is promised. On a sound link it was 3.4 s. No count was wrong, and the replicas agreed.
@@ -24,14 +22,15 @@ That is a second gap. The longer of the two was 4.1 or 4.2 s in every run on rea
 
 It costs a system call for each KiB of those, on sound links too. No format changes.
 
-**What is open.** If over 8 MiB must cross the link before a range answers, as when the node has much to catch up on, the timeout still follows the election.
+**What was left.** If over 8 MiB must cross the link before a range answers, as when the node has much to catch up on, the timeout still follows the election.
 The fix was first tried without that limit. A needed voter on a sound link then took 7.8 and 8.6 s to catch up on 200 MiB, in place of 5.4 s, which is the commoner case. With the limit it took 5.3 and 6.0 s, against 5.6 and 5.9 s.
-A large message on another connection could tell the two apart. That has not been tried.
 
-**Test.** `TestANodeThatRestartsIsToldOfANarrowLink` and `TestAJamIsHeardOfBeforeTheFirstHeartbeat`. The second tester wrote their fix.
-For nodes that do not know, `TestANewLinkThatIsJammedNeedsNoTimeout` and `TestANewLinkKeepsToSmallPacketsOnlyAtFirst`. `TestALongCatchUpOnANewJammedLinkNeedsNoTimeout` is expected to fail.
+**Fix.** A large message on another connection tells the two apart. [Every new connection keeps to small packets until such a probe is answered](../decisions/link-states.md), which on a sound link takes a dial and a round trip.
+That replaces both fixes above, and a node has nothing to remember or be told.
 
-**Independent test.** The first two tests fail with the fix undone. A third tester watched packet sizes on three to five real nodes, through a jam, its mending and restarts. A restart on the jammed link left a gap of 3.4 s.
+**Test.** `TestALongCatchUpOnANewJammedLinkNeedsNoTimeout`, which was expected to fail, and `TestOneTimeoutNarrowsALinkBothWays`.
+
+**Independent tests of the earlier fixes.** Their tests failed with them undone. A third tester watched packet sizes on three to five real nodes, through a jam, its mending and restarts. A restart on the jammed link left a gap of 3.4 s.
 Mended links kept small packets across restarts of both ends in turn, and lost them within seconds of the dead node's return. With only one node's links jammed, they did not spread to the others'. No count was wrong, also beside 0.1.0.
 
 An independent tester of the small packets on a new link read the change, and found no fault. Its two tests fail with it undone. No real link was jammed for that check.

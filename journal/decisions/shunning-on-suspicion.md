@@ -95,7 +95,7 @@ The last cannot show with three nodes. On six real ones, one peer of five never 
 Turning clients away is what frees them from rounds of a second. So this change adds one flag to a peer's state and no constant, and removes nothing. The rule for observers that use 75% of their cores is still unmeasured.
 Before these changes, the sweep's three figures were 9.8, 24 and 11, so they gain nothing there: the simulator has no long rounds.
 
-Two kept bugs escaped their scripts once shunning began earlier. Those scripts stay as they were, and `resumed_support_is_a_new_epoch` and `shunned_appends_delay_no_campaign` now catch the bugs. `backlog_costs_one_lease` fails without the change.
+Two kept bugs escaped their scripts once shunning began earlier. Those scripts stay as they were, and `resumed_support_is_a_new_epoch` and `deposed_appends_delay_no_campaign` now catch the bugs. `backlog_costs_one_lease` fails without the change.
 
 ## What is left
 - A node that is starved badly enough costs as much as a dead one, and about 0.3 s more. A stall of 0.5 s would need rounds of bounded length.

@@ -603,7 +603,7 @@ The third row also shows the limit that the guarantees state. No script checked 
 
 **The replacement was right in its reason, but weaker, and is now mended.** The first form dropped the leader's answers to probes, so its follower could shun it, which is meant to end a leadership. Its demand for no election therefore held only by chance: in 12 of 20 variants at `d34f21e`, where the
 form itself saw three elections and still had its write answered. The new form held in all 20, and catches the same kept bug. But it lost the first form's other demand, which is a promise: that the range answers although its needed leader may be shunned.
-`needed_leader_is_shunned` restores that, with the first form's faults and timing.
+`needed_leader_is_deposed` restores that, with the first form's faults and timing.
 
 ## From a891951 on, and the corrections to the new outside checks
 An independent check, by one who wrote none of these changes. No seed, limit or kept bug changed, and no test was removed.
@@ -698,7 +698,7 @@ The end-to-end tests and `tools/check` also use `drover wait --even`, mostly to 
 | Chaos's check of stepping down | It is new. | It only adds violations. `mayAnswer` was rewritten with the same meaning. |
 | Its count of requests without a majority | Yes. It counted requests that could not have failed the check. | The verdicts are the same, and only the count is lower. |
 | `lead-on-without-a-majority` counts only stepping down | Yes. The bug broke neither of the old promises any more. | Yes. Its faults, seed and length are the same, and a slow failover no longer passes for a catch. We checked this by reading only. |
-| Three kept bugs name new scripts: `refused_snapshots_keep_the_backoff`, `resumed_support_is_a_new_epoch`, `shunned_appends_delay_no_campaign` | The old scripts were right, but had stopped catching these bugs. | Stricter. The old scripts stay unchanged, each patch makes the same mistake, and each new script catches it. The first depends on a count, 61 to 66 against 79 or 80. |
+| Three kept bugs name new scripts: `refused_snapshots_keep_the_backoff`, `resumed_support_is_a_new_epoch`, `deposed_appends_delay_no_campaign` | The old scripts were right, but had stopped catching these bugs. | Stricter. The old scripts stay unchanged, each patch makes the same mistake, and each new script catches it. The first depends on a count, 61 to 66 against 79 or 80. |
 | Patches that followed moved or renamed code | No. | Yes. Each makes the same mistake. |
 | `TestASlowNodeSharesItsLeadersEqually` counts user ranges | No, but the behaviour changed on purpose. | Yes for user ranges. `slow_planner_stays` now pins down the system range. |
 | `TestTheOthersGetEvenWhileANodeWaitsForItsLeaders` requires "even" | No, but the behaviour changed on purpose, and a named slow node was always excused in `bench`. | It asserts as much. A new test bounds the wait. |

@@ -7,8 +7,7 @@
 // for a short pause, nor takes it back at the first sign of life. Callers must call Observe
 // whenever what they measure changes.
 //
-// A node can also keep up, and yet answer much later than the others. So each node times its
-// peers' answers to probes, in one Delays for each peer, and Compare gives each peer a Speed.
+// A Meter works within seconds. A Link measures the way to a whole node within milliseconds, and gives it a State.
 //
 // The package does no I/O and reads no clock. All times are on the observer's clock.
 package health
@@ -49,6 +48,9 @@ const (
 	Lagging       // It acknowledges or applies entries, but too late.
 	NeedsSnapshot // The entries that it lacks are gone, and a snapshot is on its way.
 
+	// Narrow is about a node: large packets do not reach it, so neither would a snapshot. It needs version.LinkCounts.
+	Narrow
+
 	// Verdicts is how many there are.
 	Verdicts
 )
@@ -58,6 +60,6 @@ func (v Verdict) Missing() bool { return v > Unproven }
 
 func (v Verdict) String() string {
 	return [Verdicts]string{
-		"ok", "unproven", "unreachable", "disk stalled", "disk full", "not acknowledging", "lagging", "waiting for a snapshot",
+		"ok", "unproven", "unreachable", "disk stalled", "disk full", "not acknowledging", "lagging", "waiting for a snapshot", "large packets lost",
 	}[v]
 }

@@ -44,7 +44,7 @@ const (
 	LaneHeartbeat                 // Heartbeats.
 	LaneSnapshot                  // An Offer, and the data that follows it.
 	LaneControl                   // HTTP.
-	LaneBulk                      // Bulky appends, answers to forwarded reads, and trial appends, which must delay no small message.
+	LaneBulk                      // Bulky appends, answers to forwarded reads, and large probes, which must delay no small message.
 )
 
 // BetweenNodes reports whether only members of the cluster may use l.
@@ -69,8 +69,7 @@ type Hello struct {
 	// Offers is the dialer's boot, if History is only the end of its history. It needs Awaits.
 	Offers Boot
 
-	// Jammed says that the dialer's last connection on the Raft lane has just timed out, although it heard the other node,
-	// or that it still sends that node small packets after such a timeout.
+	// Jammed is how release 0.2.0 tells of a timeout on the Raft lane. This build neither sets nor reads it.
 	Jammed bool
 }
 
@@ -136,7 +135,7 @@ type Welcome struct {
 	// HasRoom tells a client that the node could take one more without closing another.
 	HasRoom bool
 
-	// Jammed is as in Hello, since either node may be the one to dial again.
+	// Jammed is as in Hello.
 	Jammed bool
 }
 

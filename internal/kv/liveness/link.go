@@ -1,65 +1,121 @@
 package liveness
 
 import (
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/mutant"
-	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// To a leader, a follower with a long queue looks like one whose connection has jammed: neither answers. So each
-// heartbeat says how many of the peer's messages this node has taken, and probes say how long they wait.
-// See journal/decisions/behind-or-stuck.md.
+// A link that is not up may be the fault of either end, or of an overload. A node blames the peer only if its other links are well,
+// and then says so in its heartbeats. If the peer also has a backlog, the node deposes it: it lets the epoch of its support run out,
+// just as if heartbeats were lost, and so cannot make a lease unsafe. The peer is supported again if its link moves, but only in terms that
+// it wins afterwards. So it loses the ranges that can do without it, and still votes and leads in the others.
 
-const (
-	// promptWithin is how soon a probe is answered, with a sync, by a node that has no queue to speak of.
-	promptWithin = 200 * time.Millisecond
-
-	// A link is behind while its delay is longer than behindAfter, and it has moved within that time.
-	behindAfter = time.Second
-)
-
-// A link is what this node knows of the queues that Raft's messages wait in, on their way to a peer and back.
-type link struct {
-	taken    atomic.Uint64 // See Took.
-	used     atomic.Bool   // One of Raft's messages has come since the last probe left,
-	probedAt clock.Time    // which was then.
-
-	probe clock.Time    // When the latest probe left that has been answered.
-	trip  time.Duration // What an acknowledgement would have taken then.
-
-	promptProbe clock.Time // When the latest probe left that was answered within promptWithin.
-	lateProbeAt clock.Time // When an answer last came that took longer.
-
-	behindAt clock.Time    // When the link last moved with a delay of over behindAfter.
-	delay    time.Duration // The longest delay since it fell behind. Answers are late by little and by much, in turn.
+// judgeLink follows each heartbeat from p, and reports whether that may renew p's support.
+//
+// A renewal that is left out costs nothing unless the next four are too. So they stop on suspicion, and the
+// support runs out while this node makes sure. The peer is told only then, since it reacts at once.
+func (t *Tracker) judgeLink(p *Peer) (renews bool) {
+	state, told := p.link.State(true), p.finding
+	blamed := (state != health.Up || p.link.LosingGround()) && t.blames(p, state)
+	p.deposed = p.deposed && state != health.Up
+	mayReturn := state.May(health.Renew) && !mutant.On("deposed-for-good")
+	renews = !blamed || !p.link.LosingGround() || p.deposed && mayReturn
+	switch {
+	case !renews && state != health.Up && p.link.Backlogged():
+		p.finding, p.deposed = health.Backlogged, p.deposed || p.given == 0
+		renews = p.deposed && mayReturn
+	case blamed && state != health.Up || p.deposed:
+		p.finding = health.Slow
+	default:
+		p.finding = health.Prompt
+	}
+	if p.finding != told {
+		t.owe(p)
+	}
+	return renews || p.finding != health.Backlogged && mutant.On("support-renewed-until-convicted")
 }
 
-// Took notes that a probe or one of Raft's messages has come from a peer. Any goroutine may call it.
-func (t *Tracker) Took(from ranges.NodeID, raft bool) {
-	if p := (*t.peers.Load())[from]; p != nil {
-		p.link.taken.Add(1)
-		if raft {
-			p.link.used.Store(true)
+// blames reports whether what ails the link to p is p's own fault, and others could do its work.
+func (t *Tracker) blames(p *Peer, state health.State) bool {
+	switch {
+	case p.pace.lags():
+		return true
+	case state == health.Stuck || p.link.Narrow():
+		return slices.ContainsFunc(t.links, func(other *Peer) bool { return other.link.Clear() })
+	case (t.overloaded || t.slow) && p.finding != health.Backlogged: // Taking over p's ranges overloads this node for a moment.
+		return false
+	}
+	// Links count by their ranges, so nodes that have just joined, and have nothing to do, do not set the standard.
+	all, dwarfed := 0, 0
+	for _, other := range t.links {
+		if other == p {
+			continue
+		}
+		all += other.shared
+		if p.link.Dwarfs(&other.link) {
+			dwarfed += other.shared
 		}
 	}
+	return dwarfed > 0 && 2*dwarfed >= all
 }
 
-// unused reports whether p is well, and nothing has waited for it since its last probe. One probe an interval is then enough.
-// Otherwise every write would cost a probe of every peer, which in a large, quiet cluster is most of all the work.
-func (p *Peer) unused(now clock.Time) bool {
-	return !p.link.used.Load() && now.Sub(p.link.probedAt) < Interval && !p.delays.Owed() && !p.Slow()
-}
-
-// Granted takes the credit in the answer to a probe. Any goroutine may call it.
-func (t *Tracker) Granted(from ranges.NodeID, answer *wire.Probe, now clock.Time) {
-	if p := (*t.peers.Load())[from]; p != nil {
-		p.Credit.For(answer.Bulk).Answered(answer, now)
+// reviewLinks ends a window of the links' measures, and sums up what they say of this node itself.
+func (t *Tracker) reviewLinks(now clock.Time) {
+	if now.Sub(t.reviewedAt) < Interval/2 {
+		return // This interval was cut short, and has too few probes.
 	}
+	t.reviewedAt, t.links = now, t.links[:0]
+	for _, p := range t.order {
+		if p.watched(now) {
+			t.links = append(t.links, p)
+			t.reprobe = t.reprobe || p.link.Unsettled()
+		} else {
+			p.link.Forget()
+			p.finding, p.deposed, p.last.Finds = health.Prompt, false, health.Prompt
+		}
+	}
+	t.overloaded = t.Commits.EndWindow(func(yield func(*health.Link) bool) {
+		for _, p := range t.links {
+			yield(&p.link)
+		}
+	})
+	t.accused, t.slow = slices.ContainsFunc(t.links, (*Peer).Accuses), t.most((*Peer).Accuses)
+	narrow, _ := t.count(func(p *Peer) bool { return p.link.Narrow() })
+	t.narrow = 2*narrow > len(t.links)
 }
+
+// count returns how many peers pass a test, and whether those have at least half of the ranges that this node shares.
+func (t *Tracker) count(test func(*Peer) bool) (peers int, weighty bool) {
+	theirs, all := 0, 0
+	for _, p := range t.links {
+		all += p.shared
+		if test(p) {
+			peers, theirs = peers+1, theirs+p.shared
+		}
+	}
+	return peers, 2*theirs >= all
+}
+
+// most reports whether most peers find a fault with this node. Those that have just joined compare the
+// others with each other, and so find every busy one slow.
+func (t *Tracker) most(finds func(*Peer) bool) bool {
+	observers, weighty := t.count(finds)
+	return health.Convicts(observers, len(t.links)) && weighty
+}
+
+// Slow reports whether most of its peers find this node slow.
+func (t *Tracker) Slow() bool { return t.slow }
+
+// Accused reports whether some peer does.
+func (t *Tracker) Accused() bool { return t.accused }
+
+// Deposed reports whether most of its peers have said that they depose this node.
+func (t *Tracker) Deposed() bool { return t.most(func(p *Peer) bool { return p.deposes }) }
 
 // Sharing returns how many peers share a range with this node.
 func (t *Tracker) Sharing() (n int) {
@@ -71,41 +127,46 @@ func (t *Tracker) Sharing() (n int) {
 	return n
 }
 
-// answeredProbe takes the answer to a probe. One that a later probe has overtaken tells of a queue that is gone.
-func (p *Peer) answeredProbe(answer *wire.Probe, now clock.Time) {
-	l, trip := &p.link, now.Sub(answer.Sent)
-	if (answer.Sent <= l.probe && !mutant.On("overtaken-probe-counts")) || answer.Sent > now {
-		return
-	}
-	l.probe, l.trip = answer.Sent, trip+2*answer.Sync // An entry waits for the sync that is under way, and then for its own.
-	if trip+answer.Sync < promptWithin {
-		l.promptProbe = answer.Sent
-	} else {
-		l.lateProbeAt = now
-	}
-	p.moved(now)
+// State returns that of the link to p.
+func (p *Peer) State() health.State { return p.link.State(p.live || p.Late()) }
+
+// Answers reports whether p can be part of a majority.
+func (p *Peer) Answers() bool { return p.State().May(health.Vote) }
+
+// HeardLately reports whether p's heartbeats arrive, whatever they say.
+func (p *Peer) HeardLately(now clock.Time) bool {
+	return p.lastAt != 0 && now.Sub(p.lastAt) < SupportDuration
 }
 
-// moved takes the news that p has taken more of this node's messages.
-func (p *Peer) moved(now clock.Time) {
-	if delay := max(p.link.trip, p.delays.Waited(now)); delay > behindAfter {
-		p.link.behindAt, p.link.delay = now, max(delay, p.Behind(now))
-	}
+func (p *Peer) watched(now clock.Time) bool { return p.shared > 0 && p.HeardLately(now) }
+
+// Delay returns health.Link.Delay.
+func (p *Peer) Delay(now clock.Time) time.Duration { return p.link.Delay(now) }
+
+// PromptFor returns health.Link.PromptFor.
+func (p *Peer) PromptFor(since clock.Time) time.Duration { return p.link.PromptFor(since) }
+
+// Finding returns what this node's heartbeats tell p.
+func (p *Peer) Finding() health.Finding { return p.finding }
+
+// Suspect reports whether p's queue is growing toward a backlog.
+func (p *Peer) Suspect() bool { return p.link.LosingGround() }
+
+// Deposed reports whether a leader on p, which was supported in epoch, is to be supported no more.
+func (p *Peer) Deposed(epoch wire.Epoch) bool {
+	return (p.deposed || p.finding == health.Backlogged) && outlived(epoch, p.given)
 }
 
-// Behind returns how long p may take to acknowledge an append, if it is working through a long queue of this node's
-// messages. It is zero if there is no such queue, or if that has stopped moving.
-func (p *Peer) Behind(now clock.Time) time.Duration {
-	if now.Sub(p.link.behindAt) >= behindAfter {
-		return 0
-	}
-	return p.link.delay
+// Accuses reports whether p has said that it finds this node slow.
+func (p *Peer) Accuses() bool { return p.last.Finds >= health.Slow }
+
+// Disowns reports whether a follower on p, which last named epoch, has ended its support on purpose.
+func (p *Peer) Disowns(epoch wire.Epoch) bool { return p.deposes && outlived(epoch, p.last.Epoch) }
+
+// Deposes reports whether it has, or is about to.
+func (p *Peer) Deposes(epoch wire.Epoch) bool {
+	return p.last.Finds == health.Backlogged || p.Disowns(epoch)
 }
 
-// PromptFor returns for how long after since p is known to have had no queue, in the network or for its disk.
-func (p *Peer) PromptFor(since clock.Time) time.Duration {
-	if max(p.link.lateProbeAt, p.link.behindAt) >= since {
-		return 0
-	}
-	return max(p.link.promptProbe.Sub(since), 0)
-}
+// outlived reports whether there is no support now, or a term has had some in an earlier epoch.
+func outlived(epoch, present wire.Epoch) bool { return present == 0 || epoch != 0 && epoch < present }

@@ -136,108 +136,6 @@ func TestNodesThatShareNothingFallSilent(t *testing.T) {
 	}
 }
 
-// A node of 0.1.0 asks for support even while it hears nothing. It could not tell its followers that it has stepped down.
-func TestNoPardonHoldsForANodeThatHearsNothing(t *testing.T) {
-	const deaf, sound = ranges.NodeID(2), ranges.NodeID(3)
-	now := clock.Time(1)
-	tracker := New(1, 0, now, &end{})
-	tracker.Share(deaf, 1)
-	tracker.Share(sound, 1)
-	p := tracker.Peer(deaf)
-	for step := range uint64(6000) {
-		now = now.Add(time.Millisecond)
-		tracker.Receive(deaf, &wire.Heartbeat{Boot: 1, Sent: now, Healthy: true}, now)
-		tracker.Receive(sound, &wire.Heartbeat{Boot: 1, Sent: now, Healthy: true}, now)
-		tracker.Tick(now, wire.Heartbeat{Healthy: true}, func(ranges.NodeID, *wire.Heartbeat) {})
-		tracker.Probe(now, step, func(to ranges.NodeID, probe *wire.Probe) {
-			if to == sound {
-				tracker.Answered(to, probe, now)
-			}
-		})
-		tracker.Pardon(p, now)
-	}
-	if p.GivenEpoch() != 0 {
-		t.Error("a node that hears nothing is still supported")
-	}
-}
-
-func TestASlowNodeWhoseConnectionTimesOutIsHeldToATrial(t *testing.T) {
-	for _, test := range []struct{ slow, cutOff, held bool }{{slow: true, held: true}, {}, {slow: true, cutOff: true}} {
-		p := newPair()
-		p.run(time.Second)
-		p.ends[0].deaf = test.cutOff
-		p.run(2 * time.Second)
-		p.ends[0].slow = test.slow
-		p.ends[0].TimedOut(2, p.now(0))
-		p.run(time.Minute)
-		if held := p.ends[0].untried && p.ends[0].Abstains(p.now(0)); held != test.held {
-			t.Errorf("%+v: held is %v", test, held)
-		}
-	}
-}
-
-func TestAJammedLinkIsNarrowedWhileAnotherPeerIsGone(t *testing.T) {
-	for name, test := range map[string]struct {
-		unheard bool
-		before  time.Duration // The timeout comes so long before the third node is needed.
-		narrow  bool
-	}{
-		"lately":           {before: time.Second, narrow: true},
-		"long ago":         {before: time.Minute},
-		"to a silent peer": {unheard: true},
-	} {
-		p := newPair()
-		one := &p.ends[0]
-		p.run(time.Second)
-		one.deaf = test.unheard
-		p.run(2 * time.Second)
-		one.TimedOut(2, p.now(0))
-		one.deaf = false
-		p.run(test.before)
-		if one.Narrow(p.now(0)) {
-			t.Errorf("%s: narrow although no range needs the link", name)
-		}
-		one.Share(3, 1) // It is never heard.
-		for range 60 {
-			if narrow := one.Narrow(p.now(0)); narrow != test.narrow {
-				t.Fatalf("%s: narrow is %v after %v", name, narrow, p.elapsed)
-			}
-			p.run(time.Second)
-		}
-		one.Share(3, -1)
-		if one.Narrow(p.now(0)) {
-			t.Errorf("%s: still narrow once the third node has been replaced", name)
-		}
-	}
-}
-
-// A slow node makes its peers' connections time out, by not reading.
-func TestAPeersTimeoutNarrowsALinkAndCallsForNoTrial(t *testing.T) {
-	p := newPair()
-	one := &p.ends[0]
-	p.run(time.Second)
-	one.slow = true
-	one.Jammed(p.now(0))
-	if one.Narrow(p.now(0)) {
-		t.Error("narrow although no range needs the link")
-	}
-	one.Share(3, 1) // It is never heard.
-	if !one.Narrow(p.now(0)) {
-		t.Error("not narrow although the third node is gone")
-	}
-}
-
-// A node that has just started is told in the handshake, before any heartbeat.
-func TestAJamIsHeardOfBeforeTheFirstHeartbeat(t *testing.T) {
-	p := newPair()
-	one := &p.ends[0]
-	one.Share(3, 1)
-	one.Jammed(p.now(0))
-	if !one.Narrow(p.now(0)) {
-		t.Error("the news was dropped")
-	}
-}
-
 func TestOnlyASupporterOnTheSameClockNeedsNoVoucher(t *testing.T) {
 	for name, c := range map[string]struct {
 		machines [2]clock.Machine
@@ -264,7 +162,7 @@ func TestOnlyASupporterOnTheSameClockNeedsNoVoucher(t *testing.T) {
 	}
 }
 
-// A stalled disk stops the renewals just as shunning does.
+// A stalled disk stops the renewals just as a backlog does.
 func TestSupportThatIsNotRenewedConfirmsWhileItLasts(t *testing.T) {
 	p := newPair()
 	p.run(time.Second)

@@ -7,7 +7,7 @@ import (
 )
 
 // A pace tells whether a peer's clock keeps running far slower than this node's. A leader times its own
-// troubles, such as a stalled disk or followers that ignore it. With such a clock it finds them too late, so its peers shun it.
+// troubles, such as a stalled disk or followers that ignore it. With such a clock it finds them too late, so its peers depose it.
 //
 // A span runs from the arrival of one heartbeat to the sending of the last of ours that a later one had heard. The peer sent
 // the first before the span and the second after it, so no delay on the way can make a sound clock seem slow.

@@ -42,12 +42,12 @@ func TestASlowClockCostsSupportWhileItLasts(t *testing.T) {
 	}
 	setRate(25)
 	p.run(5 * time.Second)
-	if p.peer(1).GivenEpoch() != 0 || !p.peer(0).Disowns() {
+	if p.peer(1).GivenEpoch() == epoch || !p.peer(1).Deposed(epoch) || !p.peer(0).Disowns(epoch) {
 		t.Fatal("a clock at a quarter of its speed is still supported")
 	}
 	setRate(100)
 	p.run(2 * time.Second)
-	if p.peer(1).GivenEpoch() == 0 || p.peer(1).Slow() {
+	if p.peer(1).GivenEpoch() == 0 || p.peer(1).Deposed(epoch) || p.peer(0).Accuses() {
 		t.Fatal("the support has not returned")
 	}
 }

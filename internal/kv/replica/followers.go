@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
@@ -78,7 +77,7 @@ func (r *Replica) driveFollowers() {
 		}
 		timeout := view.NoticeAfter
 		switch {
-		case !f.Peer.Answers() || (r.offers.UnderWay(f.ID) && f.Match < r.Log.Truncated()):
+		case !f.Peer.Answers() || f.Disowns() || (r.offers.UnderWay(f.ID) && f.Match < r.Log.Truncated()):
 			continue
 		case f.Epoch != f.Peer.Epoch():
 			timeout = view.LostAfter
@@ -118,7 +117,7 @@ func (r *Replica) sendRaftHeartbeat(f *view.Follower) {
 // reassure sends a Raft heartbeat to a follower that is not sure that it has a leader. One whose
 // node has ended its support on purpose gets none: it would end each campaign before the votes arrive.
 func (r *Replica) reassure(id ranges.ReplicaID) {
-	if f := r.lead.follower(id); f != nil && (!f.Peer.Disowns() || mutant.On("disowned-leader-reassures")) {
+	if f := r.lead.follower(id); f != nil && !f.Disowns() {
 		r.sendRaftHeartbeat(f)
 	}
 }

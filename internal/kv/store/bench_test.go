@@ -234,7 +234,7 @@ func (m *member) Send(to ranges.NodeID, msg *wire.Message) {
 	*inbox = msg.Append(*inbox)
 }
 
-func (*member) Narrow(_, _ bool) {}
+func (*member) Narrow(ranges.NodeID, bool) {}
 
 func (*member) Unsent(ranges.NodeID) int { return 0 }
 

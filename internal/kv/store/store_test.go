@@ -56,7 +56,7 @@ func (l *lone) Now() clock.Time                 { return l.now }
 func (*lone) Notify(replica.Event)              {}
 func (*lone) Send(ranges.NodeID, *wire.Message) {}
 
-func (*lone) Narrow(_, _ bool) {}
+func (*lone) Narrow(ranges.NodeID, bool) {}
 
 func (l *lone) Read(work func() error, done func()) { l.Run(Read, work, done) }
 

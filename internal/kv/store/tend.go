@@ -143,8 +143,7 @@ func (s *Store) tend() {
 	next = min(next, s.early.tick(now, s), s.tickWaiting(now), s.forwards.tick(now), s.tickCleanup(now), s.tickScans(now), s.tickDisk(now))
 	next = min(next, s.tickBacklogs(now), s.walks.tick(now))
 	s.watchSessions()
-	s.node.Peers.Try(now, s.trials.start)
-	s.env.Narrow(s.node.Peers.Narrow(now), s.node.Peers.Troubled())
+	s.node.Peers.ProbeLarge(now, (*largeProbes)(s).start)
 	for _, sh := range s.shards {
 		sh.flushOutbox()
 	}

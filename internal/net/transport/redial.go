@@ -163,8 +163,5 @@ func (l *link) connect(ctx context.Context) error {
 			return err
 		}
 	}
-	if welcome.Jammed {
-		l.peers.hearOfJam(l.to)
-	}
 	return l.peers.adopt(trusted, l.linkID, conn, true)
 }

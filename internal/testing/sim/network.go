@@ -54,7 +54,12 @@ func (n *network) cut(from, to ranges.NodeID) (mend func()) {
 func (n *network) reconnect(from, to ranges.NodeID) {
 	c := n.c
 	if p := c.node(from).process; p != nil && from != to && !(c.noisy && c.chance(0.3)) {
-		p.post(c.between(ms, 100*ms), func() { p.store.Unreachable(to) })
+		p.post(c.between(ms, 100*ms), func() {
+			p.store.Unreachable(to)
+			if c.noisy {
+				p.store.Connected(to)
+			}
+		})
 	}
 }
 
@@ -74,7 +79,7 @@ func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 func (p *process) Unsent(ranges.NodeID) int { return 0 }
 
 // Narrow implements store.Env.
-func (p *process) Narrow(narrow, _ bool) { p.narrow = narrow }
+func (p *process) Narrow(to ranges.NodeID, narrow bool) { p.narrow[to] = narrow }
 
 func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 	c, encoded := n.c, m.Append(nil)

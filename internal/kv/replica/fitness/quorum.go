@@ -8,7 +8,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
@@ -48,7 +47,7 @@ func (j *Judge) hasQuorum() bool {
 		if f == nil {
 			return true
 		}
-		live := f.Peer.Live() || (f.Peer.Late() && j.bearsLateness())
+		live := (f.Peer.Live() || f.Peer.Late() && j.bearsLateness()) && !f.Disowns()
 		return live && (mutant.On("ignored-leader-stays") || !j.Ignores(f)) && !(choosy && f.Peer.Stalled()) && !(ignored && f.Peer.Full())
 	})
 }
@@ -62,7 +61,7 @@ func (j *Judge) Ignores(f *view.Follower) bool {
 	now := j.Now()
 	silence := j.voter(f).acks.Silence(now)
 	waits := f.Skipped && now.Sub(f.Peer.Credit.For(f.SkippedBulk).AnsweredAt()) < IgnoredAfter/2
-	overloaded := (waits || silence < 3*f.Peer.Behind(now)) && !mutant.On("overload-deposes-leader")
+	overloaded := (waits || silence < 3*f.Peer.Delay(now)) && !mutant.On("overload-deposes-leader")
 	return !j.voter(f).excused && (silence >= IgnoredAfter && !overloaded || j.overtaken(f))
 }
 
@@ -99,11 +98,11 @@ func (j *Judge) CatchingUp() bool {
 
 // mayMissAMajority reports whether some follower is out of this leader's reach, and an election could put it in
 // the place of a stalled one. That takes a third with a working disk, which may reach it. Or else it is heard here,
-// and only withholds its support, which a pardon would restore.
+// and only withholds its support, which a new term would restore.
 func (j *Judge) mayMissAMajority() bool {
 	unreached, working, heard := 0, 0, false
 	for i := range j.Followers {
-		if peer := j.Followers[i].Peer; !peer.Live() {
+		if peer := j.Followers[i].Peer; !peer.Live() || j.Followers[i].Disowns() {
 			unreached, heard = unreached+1, heard || peer.HeardLately(j.Now())
 		} else if !peer.Stalled() {
 			working++
@@ -116,7 +115,7 @@ func (j *Judge) mayMissAMajority() bool {
 // as the range commits. If they have become late under it and are a quorum without it, the fault is probably
 // its own. If they were late from the start, it has won although they were, and another would do no better.
 func (j *Judge) bearsLateness() bool {
-	return j.progress.Silence(j.Now()) < health.Limit && (j.electedLate || !j.quorumOfFollowers((*liveness.Peer).Answers))
+	return j.progress.Silence(j.Now()) < health.Limit && (j.electedLate || !j.quorumOfFollowers(func(f *view.Follower) bool { return f.Peer.Answers() }))
 }
 
 // NeedsLateVoter reports whether the voters that give this leader a steady lease are no majority.

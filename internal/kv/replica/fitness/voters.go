@@ -172,7 +172,7 @@ func (j *Judge) Review() (changed, proved bool) {
 
 func (j *Judge) judgeVoter(f *view.Follower, h *voter, now clock.Time) {
 	// Trouble with the voter's node is reported once for the node, and not for each range.
-	troubled, offering := f.Peer.Trouble() != health.OK, j.snapshots.UnderWay(f.ID)
+	troubled, offering := f.Peer.Trouble() != health.OK || f.Disowns(), j.snapshots.UnderWay(f.ID)
 	if h.excused && j.Ignored() {
 		h.acks.Excuse(now.Add(health.Probation - IgnoredAfter)) // The fault is probably this leader's, and the range has waited already.
 	} else if h.excused {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
@@ -103,4 +104,9 @@ func (l *Leader) LacksCopy() bool {
 		f := l.Follower(other.ID)
 		return f == nil || (f.Peer.Fit() && l.CaughtUp(f))
 	})
+}
+
+// Disowns reports whether f has ended its support for this term on purpose.
+func (f *Follower) Disowns() bool {
+	return f.Peer.Disowns(f.Epoch) && !mutant.On("disowned-leader-reassures")
 }
