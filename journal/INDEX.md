@@ -46,6 +46,7 @@ Written by `go run ./tools/journal`.
 - [A node tells a client all that it leads](decisions/leads.md)
 - [Pacing snapshots by a learned baseline](decisions/learned-pace.md)
 - [One ledger on each node](decisions/ledger.md)
+- [One state for each link](decisions/link-states.md)
 - [Copysets are listed, and a range that is on none is mended](decisions/listed-copysets.md)
 - [Liveness and leases without per-range traffic](decisions/liveness.md)
 - [Splitting for load only where that divides it](decisions/load-splits.md)
@@ -172,7 +173,6 @@ Written by `go run ./tools/journal`.
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
-- [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on (open)](bugs/restart-forgets-a-jammed-link.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
@@ -434,6 +434,7 @@ Written by `go run ./tools/journal`.
 - [A repeated `recover` lost a write that one run keeps](bugs/repeated-recovery-loses-a-write.md)
 - [A report on which the planner panicked would have been sent for ever](bugs/report-that-panics-is-repeated.md)
 - [Reports that had shrunk never grew again if every answer was slow](bugs/reports-stay-small.md)
+- [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on](bugs/restart-forgets-a-jammed-link.md)
 - [A restore succeeded without keys that a recovery had lost](bugs/restore-trusts-lost-parts.md)
 - [A sound backup cannot be restored if its ranges' first keys are long](bugs/restore-with-long-bounds.md)
 - [A store that is copied back over its own files is not noticed](bugs/restored-store-keeps-its-seal.md)
