@@ -122,7 +122,7 @@ func (db *DB) valueFileOf(id uint64) *openValueFile {
 		return nil
 	}
 	f = &openValueFile{path: db.fs.PathJoin(db.dir, blobName(uint64(stored.FileNum))), size: int64(stored.Size)}
-	f.file, err = db.fs.openForReading(f.path, db.readahead)
+	f.file, err = db.fs.openForReading(f.path, db.readahead, vfs.RandomReadsOption)
 	if err != nil {
 		return nil
 	}

@@ -87,7 +87,7 @@ func (r *Report) Judge() {
 		r.judgeChange(&l, 2000)
 		l.atMost("read p99 (ms)", max(r.Before.ReadP99Ms, r.During.ReadP99Ms), 40)
 		l.atMost("the number of refusals", float64(r.Refusals), 0)
-		l.atLeast("the rate into a new node (MB/s)", r.NewNodeMBPerS, 50)
+		l.atLeast("the rate into a new node (MB/s)", r.NewNodeMBPerS, 100)
 	case "shrink":
 		r.judgeChange(&l, 250)
 	case "chase":

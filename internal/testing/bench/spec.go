@@ -94,7 +94,7 @@ func Kinds() []Kind {
 	deep := flood
 	deep.Run, deep.Rates = "deep", workload.Rates{Writes: 25_000, Reads: 93_750}
 	deep.Settings = map[string]string{"range-size": "512MiB", "split-by-load": "false"}
-	deep.NodeFlags = []string{"--memory", "1GiB"}
+	deep.NodeFlags = []string{"--memory", "300MiB"} // A twentieth of a node's data.
 
 	chase := grow
 	chase.Run, chase.NodesEnd = "chase", 6
