@@ -325,3 +325,32 @@ func TestFreezeHasTheLatestWritesOfEverySpace(t *testing.T) {
 		Expect(t, "frozen", Collect(t, func(visit func(key, value []byte) bool) error { return frozen.Scan(space, Everything, visit) }), want)
 	}
 }
+
+func TestANewLeadersRowsDisplaceThoseOfAFormerOne(t *testing.T) {
+	const keys = 3200 // Two fifths of the cache.
+	db, value := openCaching(t, 32<<20), strings.Repeat(".", 4000)
+	for space := range engine.Space(3) {
+		for i := range keys {
+			Write(db, engine.Home{Space: space + 1}, fmt.Sprint(i, "=", value))
+		}
+	}
+	Must(t, db.FlushNow())
+	warm := func(space engine.Space) {
+		done := make(chan struct{})
+		db.Warm(space, Everything, func() { close(done) })
+		<-done
+	}
+	warm(1)
+	warm(2)
+	db.Cool(2, Everything)
+	warm(3)
+	lost := 0
+	for i := range 2 * keys {
+		if getCached(db, engine.Space(1+i%2*2), fmt.Sprint(i/2)) == "unknown" {
+			lost++
+		}
+	}
+	if lost > 2*keys/20 { // A long run of rows that are rescued loses a few.
+		t.Errorf("%d of %d rows that are led are lost", lost, 2*keys)
+	}
+}

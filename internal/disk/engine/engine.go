@@ -81,6 +81,9 @@ type Engine interface {
 	// goroutine, once it has cached as much as it will. Any goroutine may call it.
 	Warm(space Space, span ranges.Span, done func())
 
+	// Cool hints that span will not be read, and ends its Warm. Any goroutine may call it.
+	Cool(space Space, span ranges.Span)
+
 	// Measure is Scan for callers that need only each value's length.
 	Measure(space Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error
 

@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/keyindex"
 	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
@@ -23,22 +25,57 @@ const (
 	warmRestFactor = 3
 )
 
-type spaceSpan struct {
+// A warmer has the spans that wait for warmSpans. All are listed before any gets its rows. That takes
+// a tenth of the time, and makes each miss several times cheaper for a node that inherits a thousand leaders.
+type warmer struct {
+	toList, toFill chan *warming
+	wanted         sync.Map // From the spaceStart of each of those to it, unless it has been cooled.
+}
+
+type spaceStart struct {
 	space Space
-	span  ranges.Span
-	done  func()
+	start string
+}
+
+type warming struct {
+	spaceStart
+	end  string
+	done func() // Nil if the span is to be cooled.
 }
 
 // Warm implements Engine.
 func (db *DB) Warm(space Space, span ranges.Span, done func()) {
-	if !db.mayWarm() && db.keys.Full() {
-		done()
-		return
+	w := &warming{spaceStart{space, span.Start}, span.End, done}
+	db.warmer.wanted.Store(w.spaceStart, w)
+	db.warmer.offer(w, db.warmer.toList)
+}
+
+// Cool implements Engine.
+func (db *DB) Cool(space Space, span ranges.Span) {
+	w := &warming{spaceStart{space, span.Start}, span.End, nil}
+	db.warmer.wanted.Delete(w.spaceStart)
+	if db.rows.Full() {
+		db.warmer.offer(w, db.warmer.toList)
 	}
+}
+
+func (q *warmer) offer(w *warming, to chan *warming) {
 	select {
-	case db.toWarm <- spaceSpan{space, span, done}:
+	case to <- w:
 	default:
-		done()
+		q.end(w)
+	}
+}
+
+func (q *warmer) wants(w *warming) bool {
+	latest, _ := q.wanted.Load(w.spaceStart)
+	return latest == w
+}
+
+func (q *warmer) end(w *warming) {
+	if w.done != nil {
+		q.wanted.CompareAndDelete(w.spaceStart, w)
+		w.done()
 	}
 }
 
@@ -49,22 +86,83 @@ func (db *DB) mayWarm() bool {
 }
 
 func (db *DB) warmSpans() {
+	q := &db.warmer
 	for {
 		select {
-		case s := <-db.toWarm:
-			began := time.Now()
-			for more := true; more && (db.mayWarm() || !db.keys.Full()); {
-				s.span.Start, more = db.warmStart(s.space, s.span, db.mayWarm())
-				if worked := time.Since(began); !more || worked > time.Millisecond {
-					db.sleep(warmRestFactor * worked)
-					began = time.Now()
+		case w := <-q.toList:
+			db.listSpan(w)
+		case w := <-q.toFill:
+			db.paced(w, func(rest ranges.Span) (string, bool) {
+				if !q.wants(w) || !db.mayWarm() {
+					return "", false
 				}
-			}
-			s.done()
+				return db.warmStart(w.space, rest, true)
+			}, db.listWaiting)
+			q.end(w)
 		case <-db.stopped:
 			return
 		}
 	}
+}
+
+func (db *DB) listWaiting() {
+	for range len(db.warmer.toList) {
+		db.listSpan(<-db.warmer.toList)
+	}
+}
+
+func (db *DB) listSpan(w *warming) {
+	db.paced(w, func(rest ranges.Span) (string, bool) {
+		if w.done == nil {
+			return db.coolStart(w.space, rest)
+		} else if !db.warmer.wants(w) || db.keys.Full() && !db.mayWarm() {
+			return "", false
+		}
+		return db.warmStart(w.space, rest, false)
+	}, func() {})
+	if w.done != nil {
+		db.warmer.offer(w, db.warmer.toFill)
+	}
+}
+
+// paced has step work through w's span, with rests. It calls between after each of those.
+func (db *DB) paced(w *warming, step func(rest ranges.Span) (next string, more bool), between func()) {
+	began, rest := time.Now(), ranges.Span{Start: w.start, End: w.end}
+	for more := true; more; {
+		rest.Start, more = step(rest)
+		cores.Share()
+		if worked := time.Since(began); !more || worked > time.Millisecond {
+			db.sleep(warmRestFactor * worked)
+			between()
+			began = time.Now()
+		}
+	}
+}
+
+// coolStart makes the rows of span's first page the next to go, and that page too if the key index is full. It returns where to go on.
+func (db *DB) coolStart(space Space, span ranges.Span) (next string, more bool) {
+	page, first := db.firstPage(space, span)
+	if page != nil && db.enter() == nil {
+		defer db.leave()
+		db.eachListed(page, first, func(key rowcache.Key) bool { db.rows.Spare(key); return true })
+		if db.keys.Full() {
+			db.keys.Forget(uint32(space), first)
+		}
+	}
+	return first.End, first.End != span.End
+}
+
+// firstPage returns the page that covers span's start, or nil, and the part of span for which that is so.
+func (db *DB) firstPage(space Space, span ranges.Span) (*keyindex.Page, ranges.Span) {
+	page := db.keys.Find(uint32(space), []byte(span.Start))
+	bound, _ := db.keys.Gap(uint32(space), span.Start)
+	if page != nil {
+		bound = page.Span
+	}
+	if bound.End != "" && (span.End == "" || bound.End < span.End) {
+		span.End = bound.End
+	}
+	return page, span
 }
 
 // warmStart lists the first keys of span, and may cache their rows. It returns where to go on,
@@ -75,15 +173,8 @@ func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, 
 		return "", false
 	}
 	defer db.leave()
-	first, listed := span, db.keys.Find(uint32(space), []byte(span.Start))
-	bound, _ := db.keys.Gap(uint32(space), span.Start)
-	if listed != nil {
-		bound = listed.Span
-	}
-	if bound.End != "" && (span.End == "" || bound.End < span.End) {
-		first.End = bound.End
-	}
-	if listed != nil && (!rows || db.keepRows(listed, first)) {
+	listed, first := db.firstPage(space, span)
+	if listed != nil && (!rows || db.eachListed(listed, first, db.rows.Keep)) {
 		return first.End, first.End != span.End
 	}
 	values, buf := db.newValueReader(), buffers.Get().(*[]byte)
@@ -107,14 +198,14 @@ func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, 
 	return next, err == nil && next != span.End && largeInARow < shortScanKeys
 }
 
-// keepRows reports whether all rows that page lists within span are cached, and keeps them so for longer.
-func (db *DB) keepRows(page *keyindex.Page, span ranges.Span) (all bool) {
+// eachListed reports whether f returns true for the rows of all the keys that page lists within span.
+func (db *DB) eachListed(page *keyindex.Page, span ranges.Span, f func(rowcache.Key) bool) (all bool) {
 	l := listedKeys{page: page}
 	for l.at, _ = page.Search([]byte(span.Start)); l.at < page.Len() && span.Contains(page.Key(l.at)); l.at++ {
 		if l.at%rowcache.PrefetchKeys == 0 {
 			db.prefetchListed(l)
 		}
-		if !db.rows.Keep(rowcache.KeyOf(page.Space, page.Key(l.at))) {
+		if !f(rowcache.KeyOf(page.Space, page.Key(l.at))) {
 			return false
 		}
 	}

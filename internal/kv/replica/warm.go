@@ -18,14 +18,22 @@ type warmth struct {
 	begun, done atomic.Bool
 }
 
-// warmUp has storage cache the range, once in the replica's life. Any goroutine may call it.
+// warmUp has storage cache the range, once for each time that the replica leads. Any goroutine may call it.
 func (r *Reader) warmUp(space engine.Space, span ranges.Span) {
 	if !r.warmth.begun.Swap(true) {
 		r.env.Engine.Warm(space, span, func() {
-			r.warmth.done.Store(true)
-			r.env.Touched(r.owner)
+			wasDone := r.warmth.done.Swap(true)
+			if !wasDone {
+				r.env.Touched(r.owner)
+			}
 		})
 	}
+}
+
+// coolDown lets the rows of a range that the replica has ceased to lead make room for those of others.
+func (r *Reader) coolDown(space engine.Space, span ranges.Span) {
+	r.env.Engine.Cool(space, span)
+	r.warmth.begun.Store(false)
 }
 
 // CameWarm says that the range was cached as its snapshot arrived, as far as there was room. So it may

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// yieldBacklog is the number of waiting jobs at which workers yield the processor after each job.
+// yieldBacklog is the number of waiting jobs at which workers yield the processor, and how many they do together before that.
 const yieldBacklog = 32
 
 // A pool runs jobs that wait for the disk, in order, on goroutines that it
@@ -76,7 +76,7 @@ func (p *pool) waiting() int {
 func (p *pool) work() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for !p.closed {
+	for unyielded := 0; !p.closed; {
 		if len(p.jobs) == 0 || p.awake > p.limit {
 			p.idle, p.awake = p.idle+1, p.awake-1
 			p.ready.Wait()
@@ -84,13 +84,15 @@ func (p *pool) work() {
 		}
 		job := p.jobs[0]
 		p.jobs[0], p.jobs = nil, p.jobs[1:]
-		backlogged := len(p.jobs) >= yieldBacklog
+		unyielded++
+		backlogged := len(p.jobs) >= yieldBacklog && unyielded*p.awake >= yieldBacklog
 		p.mu.Unlock()
 		job()
 		if backlogged {
 			// Go lets a goroutine that never blocks run for 10 ms. The loop and the
 			// log's sync would wait that long for each worker, at each step of a write.
 			runtime.Gosched()
+			unyielded = 0
 		}
 		p.mu.Lock()
 	}

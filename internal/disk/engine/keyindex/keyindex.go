@@ -124,7 +124,7 @@ func (p *Page) toggled(i int, key []byte, present bool) *Page {
 	return packed
 }
 
-// An Index is a set of pages. Any goroutine may use it, but only one may call Note and Forget.
+// An Index is a set of pages. Any goroutine may use it, but only one may call Note.
 //
 // Invariant: the pages are in order and do not overlap, and together cost at most limit.
 // TestAPageIsNeverWrong checks it.
@@ -197,13 +197,14 @@ func (x *Index) Gap(space uint32, start string) (_ ranges.Span, ok bool) {
 	return gap, !covered || (gap.Start != "" && gap.Start != gap.End)
 }
 
-// Add takes p over, unless it overlaps another page, or tooLate is set by the time that the
+// Add takes p over, in place of any pages that it overlaps, unless tooLate is set by the time that the
 // index is locked. It makes room by forgetting pages at random.
 func (x *Index) Add(p *Page, tooLate *atomic.Bool) {
 	p.keys, p.starts, p.places = slices.Clone(p.keys), slices.Clone(p.starts), slices.Clone(p.places) // Without the room that Append left.
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if from, to := x.overlapping(p.Space, p.Span); from == to && (tooLate == nil || !tooLate.Load()) {
+	if from, to := x.overlapping(p.Space, p.Span); tooLate == nil || !tooLate.Load() {
+		x.remove(from, to)
 		x.pages = slices.Insert(x.pages, from, entry{p.Space, p.Span.Start, p})
 		x.cost += p.cost()
 		x.shrink()

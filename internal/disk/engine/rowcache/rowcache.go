@@ -222,6 +222,15 @@ func (c *Cache) Keep(key Key) (known bool) {
 	return p.slot != nil
 }
 
+// Spare says that key's row is not worth another lap.
+func (c *Cache) Spare(key Key) {
+	p := c.lock(key)
+	defer p.mu.Unlock()
+	if p.slot != nil {
+		p.row[lapsAt] = 0
+	}
+}
+
 func (p *place) keep() {
 	if p.slot != nil && p.row[lapsAt] < maxLaps {
 		p.row[lapsAt]++
