@@ -157,6 +157,7 @@ func (s *stream) receive(flags uint8, credit int, data []byte) (unread int) {
 	s.input, s.credit, s.closed = append(s.input, data...), s.credit+credit, s.closed || flags&streamCloses != 0
 	if s.asker == nil || s.closed {
 		s.readable.Broadcast()
+		s.peers.wokeReader.Store(true)
 	} else if p := s.peers; len(data) > 0 {
 		p.mu.Lock()
 		p.answered = append(p.answered, s.asker)

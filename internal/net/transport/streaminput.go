@@ -94,3 +94,6 @@ func (s *stream) awaitClose() {
 		s.readable.Wait()
 	}
 }
+
+// WokeReader reports whether a goroutine has been woken to read a stream's requests since the last call.
+func (p *Peers) WokeReader() bool { return p.wokeReader.Load() && p.wokeReader.Swap(false) }

@@ -58,8 +58,9 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 
 type noPeers struct{}
 
-func (noPeers) Read(int)    {}
-func (noPeers) Flush() bool { return true }
+func (noPeers) Read(int)         {}
+func (noPeers) Flush() bool      { return true }
+func (noPeers) WokeReader() bool { return false }
 
 func newTestLoop(t *testing.T, s interface {
 	protocol

@@ -31,7 +31,11 @@ func (e env) Call(req wire.Request, timeout time.Duration, done func(wire.Respon
 			resp = wire.Response{Code: wire.Unknown, Detail: router.Reason(err)}
 		}
 		done(resp)
-		e.loop.wake()
+		if req.Op == wire.Prepare {
+			e.loop.inbox.note(syncFinished) // Keys are locked until the vote is counted.
+		} else {
+			e.loop.wake()
+		}
 	})
 }
 
