@@ -39,6 +39,19 @@ type state struct {
 	timed    bool          // Its TTL is known, and not just statemachine.UnknownTTL.
 	deadline time.Duration // If that was read, on the range's clock.
 	retimed  bool          // A program has changed its TTL since.
+	timedAt  clock.Time    // When that was read, and
+	aged     time.Duration // by how much it has been lowered since.
+}
+
+// carried returns what the next batch may begin with. Its conditions show if that is wrong.
+func (s state) carried(now clock.Time) state {
+	age := now.Sub(s.timedAt).Truncate(time.Millisecond)
+	if !s.timed || s.retimed || s.TTL != 0 && (age > time.Second || s.TTL <= age-s.aged) { // The range's clock drifts from this one.
+		return state{Held: s.Held}
+	} else if s.TTL != 0 {
+		s.TTL, s.aged = s.TTL-(age-s.aged), age
+	}
+	return s
 }
 
 // A view is the keys that the programs of a batch have used so far.
@@ -158,7 +171,7 @@ func (k *Keys) learnTTL(u *use) error {
 		if err != nil {
 			return err
 		}
-		seen.timed, seen.TTL = true, time.Duration(resps[0].Number)*time.Millisecond
+		seen.timed, seen.timedAt, seen.TTL = true, clock.Now(), time.Duration(resps[0].Number)*time.Millisecond
 		seen.deadline = time.Duration(codec.NewReader(resps[0].Value).Int())
 		k.view[string(u.key)] = seen
 	}

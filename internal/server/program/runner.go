@@ -101,8 +101,8 @@ func (r *Runner) serve(key string) {
 		jobs, sound = r.runBatch(jobs, known)
 		first, found := known[key]
 		clear(known)
-		if sound && found { // The next batch need not wait for a read. Its conditions show if that was wrong.
-			known[key] = state{Held: first.Held}
+		if sound && found { // The next batch need not wait for a read.
+			known[key] = first.carried(clock.Now())
 		}
 	}
 }

@@ -112,14 +112,16 @@ func BenchmarkAtomicity(b *testing.B) {
 				}
 			}
 			for _, depth := range []int{2, 16, 128} {
-				timeCalls(b, fmt.Sprint("pipeline/", depth), 8, func(uneven *rand.Zipf) error {
-					pipe := db.Pipeline()
-					for range depth {
-						pipe.Set(ctx, spreadKey(int(uneven.Uint64())*7919), "value", 0)
-					}
-					_, err := pipe.Exec(ctx)
-					return err
-				})
+				for i, begin := range []func() redis.Pipeliner{db.Pipeline, db.TxPipeline} {
+					timeCalls(b, fmt.Sprint("pipeline/", depth, []string{"", "-together"}[i]), 8, func(uneven *rand.Zipf) error {
+						pipe := begin()
+						for range depth {
+							pipe.Set(ctx, spreadKey(int(uneven.Uint64())*7919), "value", 0)
+						}
+						_, err := pipe.Exec(ctx)
+						return err
+					})
+				}
 			}
 			limiter := redis.NewScript("local n = redis.call('INCR', KEYS[1]) if n == 1 then redis.call('EXPIRE', KEYS[1], 3600) end return {n, redis.call('PTTL', KEYS[1])}")
 			timeCalls(b, "hot/INCR", 48, func(*rand.Zipf) error { return db.Incr(ctx, "hot:1").Err() })
