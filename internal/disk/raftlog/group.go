@@ -43,6 +43,7 @@ type Group struct {
 	cached         []*raftpb.Entry
 	lost           []ranges.Index
 	gathered       *gathered // Nil unless it is about to be relocated.
+	recall         *Recall   // Nil except during its Try.
 }
 
 // A slot locates an entry. It has no pointers, so the garbage collector skips it.
@@ -121,6 +122,7 @@ func (g *Group) write(r record, entries []*raftpb.Entry) Position {
 		if ranges.Index(e.GetIndex()) != into.Last()+1 {
 			panic(fmt.Sprintf("raftlog: %v got entry %d after %d", g.id, e.GetIndex(), into.Last()))
 		}
+		l.head().noteKind(f.end(), e.GetType())
 		into.extend(f.addEntry(e), ranges.Term(e.GetTerm()), len(e.GetData()), e.GetType() == lostKind)
 	}
 	if !r.kind.isRelocation() {

@@ -41,6 +41,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -149,11 +151,23 @@ type segment struct {
 	damaged  bool
 	parity   parity // Of its synced frames.
 
+	kinds map[Position]raftpb.EntryType // Of its few entries that are not normal.
+
 	// The groups that wrote in this segment and may still need it, as indexes into Log.groups.
 	writers []uint32
 	// freshBytes is what callers appended here, which leaves out relocated copies.
 	// relocatedBytes is what Reclaim has copied in order to free this segment.
 	freshBytes, relocatedBytes int64
+}
+
+func (s *segment) noteKind(at Position, kind raftpb.EntryType) {
+	if kind == raftpb.EntryNormal {
+		return
+	}
+	if s.kinds == nil {
+		s.kinds = map[Position]raftpb.EntryType{}
+	}
+	s.kinds[at] = kind
 }
 
 // frameAfter returns where the frame begins that follows f, which is one of s.

@@ -35,6 +35,9 @@ func (g *Group) Entries(lo, hi ranges.Index, maxBytes uint64) ([]*raftpb.Entry, 
 		return entries, nil
 	}
 	f := g.copyUnsynced(entries, lo, min(hi, uncached+1))
+	if g.recall != nil && len(f.extents) > 0 {
+		return g.recall.instead(f)
+	}
 	f.Do()
 	loaded, err := g.FinishFetch(f)
 	if err != nil {
@@ -65,6 +68,24 @@ func (g *Group) Fetch(lo, hi ranges.Index, maxBytes uint64) *Fetch {
 	defer g.log.mu.Unlock()
 	return g.plan(lo, hi)
 }
+
+// unread is the payload of an outline.
+var unread = []byte("unread")
+
+// Outlines returns the entries that f would read, with their indexes, terms and types, but not their payloads. g must not have changed since it made f.
+func (g *Group) Outlines(f *Fetch) []*raftpb.Entry {
+	g.log.mu.Lock()
+	defer g.log.mu.Unlock()
+	entries := make([]*raftpb.Entry, len(f.extents))
+	for n, x := range f.extents {
+		i := f.First + ranges.Index(n)
+		entries[n] = &raftpb.Entry{Index: new(uint64(i)), Term: new(uint64(g.slot(i).term)), Type: new(g.log.locate(x.start).kinds[x.start]), Data: unread}
+	}
+	return entries
+}
+
+// IsOutline reports whether e is from Outlines.
+func IsOutline(e *raftpb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &unread[0] }
 
 // Locate returns where on disk the payload of entry i begins, for tests that damage it.
 // It reports false unless g has that entry, and it is synced.

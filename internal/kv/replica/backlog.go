@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
 // A backlog is the entries that followers lack and that only the disk still has. They lie scattered
@@ -24,6 +25,9 @@ type backlog struct {
 // toSend returns what it can of fetch, which is for a follower, without waiting.
 func (s *raftStorage) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 	r := (*Replica)(s)
+	if r.lead == nil {
+		return nil, raft.ErrCompacted // Raft has won since the last Ready.
+	}
 	l, b := r.lead, &r.lead.backlog
 	if len(b.entries) > 0 && ranges.Index(b.entries[0].GetIndex()) == fetch.First {
 		return slices.Clip(b.entries), nil
@@ -51,6 +55,48 @@ func (s *raftStorage) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 	return nil, raft.ErrCompacted
 }
 
+// readPayloads replaces the outlines with which the entries to apply begin. This range waits for the disk, and the node does not.
+func (s *raftStorage) readPayloads() {
+	r, a := (*Replica)(s), &s.applying
+	first := r.State.Applied + 1
+	end := first + ranges.Index(len(a.entries))
+	fetch := r.Log.Fetch(first, end, 2*view.MaxEntryBytes)
+	if fetch == nil { // They have just been relocated, and so are in memory.
+		s.takePayloads(r.Log.Entries(first, end, 2*view.MaxEntryBytes))
+		return
+	}
+	a.fetching = true
+	r.env.Read(func() error { fetch.Do(); return nil }, func() {
+		a.fetching = false
+		s.takePayloads(r.Log.FinishFetch(fetch))
+	})
+}
+
+func (s *raftStorage) takePayloads(entries []*raftpb.Entry, err error) {
+	if err != nil && s.life < spent {
+		panic(fmt.Errorf("%w: %w", ErrUnreadable, err))
+	}
+	copy(s.applying.entries, entries)
+	(*Replica)(s).Wake()
+}
+
+// recall calls f, which takes an entry that cannot be read for a reason to do less. If only the disk has one
+// that f wants, it is read for that peer's sake, and f is called again. To f that must be like a message that comes twice.
+func (s *raftStorage) recall(peer ranges.NodeID, c *raftlog.Recall, f func()) {
+	fetch := c.Try(s.Log, f)
+	if fetch == nil {
+		return
+	}
+	s.env.ReadBacklog(peer, fetch.Do, func() {
+		r := (*Replica)(s)
+		r.handleReady()                                       // Raft may have stepped down since the last Advance.
+		if c.Finish(s.Log, fetch) == nil && s.life == alive { // The log has noted any damage.
+			s.recall(peer, c, f)
+		}
+		r.Wake()
+	})
+}
+
 // asker returns the node for which Raft most likely wants the entries from first on. Raft
 // does not say, and a wrong guess only has the read wait in another node's queue.
 func (l *leadership) asker(first ranges.Index) (node ranges.NodeID) {
@@ -72,7 +118,7 @@ func (l *leadership) asker(first ranges.Index) (node ranges.NodeID) {
 // followers from committing anything. After a restart it waits for a snapshot instead.
 func (r *Replica) DropLost() (wantsFlush bool) {
 	lost, a := r.Log.Lost(), &r.applying
-	if r.life == alive && lost > r.State.Applied+ranges.Index(len(a.entries)) {
+	if r.life == alive && lost > r.State.Applied && !a.hasRead(int(lost-r.State.Applied)-1) {
 		panic(fmt.Errorf("%w: %v has not applied entry %d: %w", ErrUnreadable, r, lost, raftlog.ErrLostEntry))
 	}
 	if lost > a.durability.through(r.env.Engine.Durable()) {

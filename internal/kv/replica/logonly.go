@@ -6,6 +6,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica/fork"
 	"github.com/drover-kv/drover/internal/kv/replica/logonly"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
@@ -31,12 +32,18 @@ func (r *Replica) inviteLogOnly(to ranges.ReplicaID) {
 }
 
 // heardLogOnly takes a leader's acknowledgement from such a voter. Raft sees it once the leader's own log is synced.
-func (r *Replica) heardLogOnly(from ranges.ReplicaID, index ranges.Index, extra wire.Extra) {
-	ack := raftgroup.NewMessage(raftpb.MsgAppResp, from, r.Self, r.Term)
-	ack.Index = new(uint64(logonly.Counts(&r.Own, index)))
-	r.heardFollower(from, ack, extra)
-	r.disk.needed = max(r.disk.needed, r.copies.Hold(&r.Own))
-	r.afterSync(heldMessage{raft: ack})
+func (r *Replica) heardLogOnly(from ranges.Replica, index ranges.Index, extra wire.Extra) {
+	l := r.lead
+	(*raftStorage)(r).recall(from.Node, new(raftlog.Recall), func() {
+		if r.lead != l {
+			return
+		}
+		ack := raftgroup.NewMessage(raftpb.MsgAppResp, from.ID, r.Self, r.Term)
+		ack.Index = new(uint64(logonly.Counts(&r.Own, index)))
+		r.heardFollower(from.ID, ack, extra)
+		r.disk.needed = max(r.disk.needed, r.copies.Hold(&r.Own))
+		r.afterSync(heldMessage{raft: ack})
+	})
 }
 
 // giveTail sends an append, unless it is nil, with the entries that follow. This replica does not lead.

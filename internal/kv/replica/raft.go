@@ -43,13 +43,15 @@ func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) 
 		return nil, raft.ErrCompacted
 	}
 	// Outside Ready, a leader reads entries only to send them.
-	if r := (*Replica)(s); r.lead != nil && !r.raft.InReady() {
-		if ranges.Index(lo) <= r.Log.Lost() && r.raft.IsLeader() {
-			return nil, raft.ErrCompacted // As they soon will be. See DropLost.
-		}
-		if fetch := r.Log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.IsLeader() {
-			return s.toSend(fetch)
-		}
+	r := (*Replica)(s)
+	sends := func() bool { return !r.raft.InReady() && r.raft.IsLeader() }
+	if ranges.Index(lo) <= r.Log.Lost() && sends() {
+		return nil, raft.ErrCompacted // As they soon will be. See DropLost.
+	}
+	if fetch := r.Log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && sends() {
+		return s.toSend(fetch)
+	} else if fetch != nil {
+		return r.Log.Outlines(fetch), nil // A campaign looks only at their types, and readPayloads precedes applying.
 	}
 	entries, err := s.Log.Entries(ranges.Index(lo), ranges.Index(hi), maxBytes)
 	if err != nil {

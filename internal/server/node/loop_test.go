@@ -48,10 +48,11 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 		files.Corrupt(name, func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("victim"), []byte("rotten")) })
 	}
 
-	h := &storeHost{loop: newTestLoop(t, new(idleStore)), peers: transport.NewPeers(transport.PeerConfig{}), syncs: newPool(0), background: newPool(0)} // Its disk does nothing.
+	h := &storeHost{loop: newTestLoop(t, new(idleStore)), peers: transport.NewPeers(transport.PeerConfig{}), syncs: newPool(0), background: newPool(0), reads: newPool(1)} // Its disk only reads.
 	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{h}, log, db)
 	must(err)
-	if err := newTestLoop(t, s).run(t.Context()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
+	h.loop.store, h.loop.turns[0] = s, s.Turn
+	if err := h.loop.run(t.Context()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
 		t.Errorf("the loop ended with %v", err)
 	}
 }

@@ -6,11 +6,11 @@ import (
 	"strings"
 )
 
-// mayReadOnTheLoop lists the functions that still wait for a read of the log. Each follows a fault, or a backlog of applying.
+// mayReadOnTheLoop lists the functions that still wait for a read of the log. Each follows a fault.
 // See journal/decisions/no-reads-on-the-loop.md.
 var mayReadOnTheLoop = []string{
 	"store.(*histories).finish", "store.(*Store).keepTail", "store.(*Store).readTail", "store.(*Store).mendLostEntry",
-	"replica.(*raftStorage).Entries", "replica/logonly.Counts", "replica/doubt.Entry", "replica/fork.openings", "replica/fork.sumForOldPeer",
+	"replica/fork.CheckSnapshot",
 }
 
 // checkLogRead is called at each read of the log's files. The store may make one only within a job.
@@ -24,6 +24,9 @@ func (p *process) checkLogRead() {
 		var frame runtime.Frame
 		frame, more = frames.Next()
 		_, name, inStore := strings.Cut(frame.Function, "/internal/kv/")
+		if name == "replica/fork.openings" {
+			continue // Its caller counts.
+		}
 		if inStore && !slices.Contains(mayReadOnTheLoop, name) {
 			p.c.violated(Invariant, "the loop of %v waits for the disk in %s", p.id, name)
 		}
