@@ -383,7 +383,7 @@ func TestReadersSeeWholeBatchesInOrder(t *testing.T) {
 }
 
 func TestLargeStagesCommitTogetherWithoutAFlush(t *testing.T) {
-	db := open(t, vfs.NewMem())
+	db := engine.WithoutTimedFlushes(func() *engine.DB { return open(t, vfs.NewMem()) })
 	Write(db, CommitStage(t, db, 2), "in=memtable")
 	Load(t, db)
 	value := make([]byte, 1<<20)

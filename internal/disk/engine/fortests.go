@@ -22,6 +22,13 @@ func ShortenWaits(short bool) {
 	}
 }
 
+// WithoutTimedFlushes returns what open does, but no drop makes that DB flush, however slowly the test runs.
+func WithoutTimedFlushes(open func() *DB) *DB {
+	defer func(usual time.Duration) { dropFlushDelay = usual }(dropFlushDelay)
+	dropFlushDelay = 0
+	return open()
+}
+
 // ShortenRetries has failed reads and flushes tried again at once.
 func ShortenRetries() {
 	dbfiles.ReadPauses, retryPause = make([]time.Duration, len(dbfiles.ReadPauses)), time.Millisecond
