@@ -117,7 +117,7 @@ var untried = map[string]string{
 	"D48": "a range's only voter after a recovery",
 	"D51": "wrong wall clocks",
 	"D52": "a clock that really freezes or is slewed",
-	"D57": "the Redis port",
+	"D57": "MSET, DEL and RENAME, and transactions in pipelines",
 }
 
 // signs says which promises a failure breaks, by the first pattern that matches it. "aims" stands for its scenario's, which

@@ -56,7 +56,7 @@ func writesWaitForAPausedNode(r *run) {
 	}
 }
 
-// transactionsAreDiscarded sends MULTI, and expects nothing of it to apply, and the connection to stay in step.
+// transactionsAreDiscarded spoils or discards a MULTI, and expects nothing of it to apply, and the connection to stay in step.
 func transactionsAreDiscarded(r *run) {
 	r.found(3)
 	r.startLoad()
@@ -69,12 +69,12 @@ func transactionsAreDiscarded(r *run) {
 		r.must("set a deadline", conn.SetDeadline(time.Now().Add(callTimeout)))
 		for end, reply := range map[string]string{"EXEC": "EXECABORT", "DISCARD": "OK"} {
 			var out []byte
-			for _, command := range []string{"MULTI", "SET " + key + " queued", "GET " + key, end, "EXISTS " + key, "PING"} {
+			for _, command := range []string{"MULTI", "SET " + key + " queued", "GET " + key, "NOSUCH", end, "EXISTS " + key, "PING"} {
 				out = appendCommand(out, strings.Fields(command)...)
 			}
 			_, err := conn.Write(out)
 			r.must("send", err)
-			want, got := []string{"OK", "QUEUED", "QUEUED", reply, "0", "PONG"}, []string{}
+			want, got := []string{"OK", "QUEUED", "QUEUED", "ERR", reply, "0", "PONG"}, []string{}
 			for range want {
 				items, refusal, err := conn.readAny()
 				r.must("read a reply", err)

@@ -25,9 +25,9 @@ const (
 // A bank has accounts whose sum never changes, and lists that are only appended to.
 type bank struct {
 	*run
-	transfers, audits atomic.Int64
-	listing           sync.Mutex
-	txns              []history.ListTxn
+	transfers, audits, byRedis atomic.Int64
+	listing                    sync.Mutex
+	txns                       []history.ListTxn
 }
 
 // slotKey puts two slots in each of twelve buckets.
@@ -119,6 +119,10 @@ func (b *bank) useLists(ctx context.Context, db *client.Client) {
 		t.Reads = nil
 		b.expect(t.Outcome == history.Refused || t.Outcome == history.Unknown && t.Appends != nil, "%+v got %v", t, err)
 	}
+	b.add(t)
+}
+
+func (b *bank) add(t history.ListTxn) {
 	b.listing.Lock()
 	defer b.listing.Unlock()
 	b.txns = append(b.txns, t)
@@ -192,8 +196,8 @@ func (b *bank) settleUp(db *client.Client) {
 	}
 	err := history.CheckLists(b.txns, final)
 	b.expect(err == nil, "WRONG ANSWER: %v", err)
-	b.note("%d transfers, %d audits, and calls on lists: %v", b.transfers.Load(), b.audits.Load(), count)
-	b.expect(b.transfers.Load() > 100 && count[history.Unknown] > 0, "the scenario missed its aim: too few transfers, or no call cut short")
+	b.note("%d transfers, %d audits, and calls on lists: %v, of which Redis did %d", b.transfers.Load(), b.audits.Load(), count, b.byRedis.Load())
+	b.expect(min(b.transfers.Load(), b.byRedis.Load()) > 100 && count[history.Unknown] > 0, "the scenario missed its aim: too few transactions, or no call cut short")
 }
 
 // transactionsUnderFaults strikes while transactions are in flight, amid moves, splits and clients that die.
@@ -215,6 +219,9 @@ func transactionsUnderFaults(r *run) {
 				b.serve(ctx, life)
 			}
 		})
+	}
+	for _, n := range slices.Concat(r.nodes, r.nodes) {
+		callers.Go(func(ctx context.Context) { b.useListsByRedis(ctx, n) })
 	}
 	stop := r.shuttle(r.nodes...)
 	for round, f := range []fault{crash, pause, cutOff} {
