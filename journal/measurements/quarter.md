@@ -150,3 +150,20 @@ One node made 8,200 reads of files a second, so a miss cost about 100 µs. Its t
 
 ## The question for the sixth run
 The row cache has over half of the memory and prefers the ranges that a node leads, values pass Pebble's cache by, and small snapshots share an ingestion. **Does the growth hold with 45 GB then?**
+
+## The sixth run: leaders thrash
+`dfc594d7` with 45 GB. The floor's write p99 was 24 to 28 ms. The load kept up, and the cluster was even after about 160 s, with 21,099 moves. But one load machine's write p99 was 300 to 800 ms until then, and nodes refused writes.
+The run was stopped 40 s later, before its answers had been checked to the end.
+
+Old nodes took 2.2 cores, and their writes 50 to 200 ms on average. New nodes, which cache what they receive, led as many ranges in the end on 1.2 cores, with writes of 4 ms. **So the cost was that of cold leaders,** which three things kept making:
+
+| Cause | Seen | Change |
+|---|---|---|
+| Near its limit any node is 200 to 800 ms behind for a second or two. That counted as a backlog, and took all its leaders | 20 verdicts, and about eight shunnings besides. Nodes led from 0 to 3,250 ranges, and 30% of reads missed | Without room among its peers, a backlog must last, and takes a quarter at a time |
+| In an overload leaders stayed where they had fallen | Four nodes led 2,000 for minutes, beside nodes that led 1,100 and had room | A node without room passes leaders to one with |
+| **The first three nodes shared 79% of their ranges.** When two shed, the third got all | 3,190 leaders on one node. Reproduced with 12 processes. It also explains the first run's "four nodes" | A source prefers ranges that it shares with a heavy peer, and waits for those: 35% at most. In larger clusters the model gives 41%, from 60% |
+
+We infer that the first node, which led every range, had its docket full, so that the other two could move only ranges whose leader had left. The planner's model does not show that at 12 nodes.
+
+## The question for the seventh run
+A miss now takes one lookup and one read, leaders keep still near the limit, and links have states. **Does that hold with 45 GB?**

@@ -100,3 +100,17 @@ func TestReliefGoesOnlyWhereLeadersCanPass(t *testing.T) {
 		}
 	}
 }
+
+func TestInAnOverloadLeadersGoFromFullNodesToOneWithRoom(t *testing.T) {
+	m := even(t, 6, 3000, 1<<20)
+	m.set(1, func(n *Node) { n.Handicap = 0.25 })
+	m.run(time.Minute)
+	m.SetOverloaded(true)
+	for _, n := range m.nodes {
+		m.set(n.ID, func(n *Node) { n.Handicap, n.Strained = 0, n.ID != 1 })
+	}
+	m.run(time.Minute)
+	if leaders := m.Totals(1).Leaders; leaders < 490 {
+		t.Errorf("the only node with room leads %d ranges of 3,000", leaders)
+	}
+}

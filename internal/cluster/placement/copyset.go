@@ -33,11 +33,24 @@ const (
 // hasSpareReplica reports whether n can give a replica without having to take one back.
 func hasSpareReplica(n *node) bool { return n.surplus() > 1-slack }
 
-// lowScatterWidth reports whether one peer shares most of n's ranges, and so would have to take
-// most of its leaders if n failed. A cluster's first three nodes would stay like that if they only
+// lowScatterWidth reports whether one peer shares over a third of n's ranges, and so would have to take
+// many of its leaders if n failed. A cluster's first three nodes would stay like that if they only
 // ever gave whole ranges away.
 func lowScatterWidth(n *node) bool {
-	return slices.ContainsFunc(n.peers, func(p peer) bool { return float64(int(n.planned.replicas)-p.shared) < n.share/2 })
+	return slices.ContainsFunc(n.peers, func(p peer) bool { return float64(int(n.planned.replicas)-p.shared) < n.share*2/3 })
+}
+
+// scattering scores sending ri along h by how much more its other nodes have in common with the source than with the target.
+func (p *Planner) scattering(ri *rangeInfo, h hop) (gain float64) {
+	if p.members <= wantedScatterWidth || !lowScatterWidth(h.from) {
+		return 0
+	}
+	for _, n := range ri.nodes.all() {
+		if n != h.from {
+			gain += float64(n.peers.shared(h.from) - n.peers.shared(h.to))
+		}
+	}
+	return gain / max(h.from.share, 1)
 }
 
 // completeCopyset completes c with the moves by which the range's other replicas follow.

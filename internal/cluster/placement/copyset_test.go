@@ -136,3 +136,32 @@ func TestFewPeersSurviveADrain(t *testing.T) {
 		t.Errorf("%d moves would do", least)
 	}
 }
+
+// A node's leaders go to those that share its ranges, so no two may share nearly half of them.
+func TestTheFirstThreeNodesDoNotKeepToEachOther(t *testing.T) {
+	for _, nodes := range []int{9, 12, 20, 48} {
+		for _, busy := range []bool{false, true} {
+			m := newModel(t, 1)
+			m.join(nodes)
+			m.create(250*nodes, 1<<20, on(1, 2, 3))
+			for _, r := range m.ranges {
+				if !busy {
+					r.Bytes, r.WritesPerS, r.ReadsPerS = 0, 0, 0
+					m.report(r)
+				}
+			}
+			m.copied = func(ranges.NodeID) bool { return m.rng.IntN(8) == 0 }
+			m.settle(time.Hour)
+			most := 0.0
+			for _, n := range m.Planner.nodes[:3] {
+				for _, peer := range n.peers {
+					most = max(most, float64(peer.shared)/n.share)
+				}
+			}
+			t.Logf("%d nodes, busy %v: %.2f", nodes, busy, most)
+			if most > 0.45 {
+				t.Errorf("of %d nodes, one of the first shares %.2f of its ranges with one peer", nodes, most)
+			}
+		}
+	}
+}

@@ -123,6 +123,13 @@ func (l peerList) index(n *node) int {
 
 func (l peerList) has(n *node) bool { return l.index(n) >= 0 }
 
+func (l peerList) shared(n *node) int {
+	if i := l.index(n); i >= 0 {
+		return l[i].shared
+	}
+	return 0
+}
+
 // link counts delta more that self has in common with each other one of nodes.
 func (l *peerList) link(self *node, nodes nodeSet, delta int) {
 	for _, other := range nodes.all() {

@@ -12,7 +12,7 @@ const (
 	silenceGrace = 5 * time.Second
 
 	// While the cluster is overloaded, only a node with less than this much of its share,
-	// such as one that has just come back, is worth a leadership transfer.
+	// such as one that has just come back, is worth a leadership transfer, or one with room from one without.
 	overloadedShare = 0.75
 
 	leaderReason = "evening out leaders"
@@ -73,7 +73,7 @@ func (p *Planner) balanceLeaders() {
 // transferHelps reports whether to is below its share, and a leader of from's would
 // bring the two closer.
 func (p *Planner) transferHelps(from, to *node) bool {
-	unburdens := from.burden.part > 0 && !to.Strained
+	unburdens := (from.burden.part > 0 || from.Strained) && !to.Strained
 	if p.overloaded && !unburdens && float64(to.planned.leaders) >= to.leaderShare*overloadedShare {
 		return false
 	}

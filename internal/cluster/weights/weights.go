@@ -1,7 +1,8 @@
 // Package weights decides how much of its share of leaders each node should have, from how late its peers find it.
 //
 // No delay is slow in itself. A node is late only beside its peers, which cancels a stall that they share. Its weight
-// falls only while they have room: at once if it is a clear outlier, and otherwise slowly. Unless they are grossly late,
+// falls only while they have room: at once if it is a clear outlier, and otherwise slowly. Without room only a lasting backlog
+// lowers it, slowly: heirs with cold caches would be next. Unless they are grossly late,
 // one node in twenty has a lowered weight at most, or for a backlog one in ten. See journal/decisions/weights.md.
 //
 // The package is pure, and a wrong weight costs time, never an answer. A new planner starts with none lowered.
@@ -270,13 +271,14 @@ func (n *node) weigh(now clock.Time, elapsed time.Duration, f finding) {
 		n.lateFor = max(n.lateFor-elapsed, 0)
 	}
 	n.outlierSince = cmp.Or(n.outlierSince, now)
-	if !f.outlier {
+	if !f.outlier && !f.backlogged {
 		n.outlierSince = 0
 	}
+	lasts := now.Sub(n.outlierSince) >= surelyLate
 	switch {
-	case f.relieved, f.room && f.outlier && now.Sub(n.outlierSince) >= surelyLate:
+	case f.room && (f.relieved || f.outlier && lasts):
 		n.lower(now, 1)
-	case f.room && f.allowed && n.lateFor == longLate && now.Sub(n.steppedAt) >= stepGap:
+	case (f.room && f.allowed && n.lateFor == longLate || f.relieved && lasts) && now.Sub(n.steppedAt) >= stepGap:
 		n.lower(now, step)
 	case n.lost > 0 && now.Sub(n.steppedAt) >= n.riseGap && now.Sub(n.lateAt) >= 2*stepGap:
 		n.lost, n.steppedAt, n.rising = n.lost-step, now, true

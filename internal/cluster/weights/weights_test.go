@@ -148,8 +148,12 @@ func TestAWeightFallsOnlyWhileOthersHaveRoom(t *testing.T) {
 	m = newMesh(60, 60, 60, 390)
 	m.busy = 0.9
 	want(t, "in an overload", m.run(time.Minute), 1, 1, 1, 1)
-	m.behind = []ranges.NodeID{4}
-	want(t, "with a backlog in an overload", m.run(tick), 1, 1, 1, 0)
+	m.queuesMs[3] = 60
+	m.run(tick)
+	m.behind, m.queuesMs[3] = []ranges.NodeID{4}, 390
+	want(t, "with a backlog in an overload", m.run(time.Second), 1, 1, 1, 1)
+	want(t, "once that has lasted", m.run(time.Second), 1, 1, 1, 0.75)
+	want(t, "in the end", m.run(3*stepGap), 1, 1, 1, 0)
 	during := m.Overloaded(m.now)
 	m.busy = 0.5
 	m.run(overloadLasts)
