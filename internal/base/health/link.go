@@ -78,7 +78,7 @@ func (l *Link) Heard(now clock.Time, b Beat) {
 func (l *Link) delivered(now clock.Time) {
 	l.deliveredAt = now
 	// An entry waits for the sync that is under way, and then for its own.
-	if delay := max(l.trip+2*l.sync, l.waited(now)); delay > stuckAfter {
+	if delay := max(l.trip+2*l.sync, l.waited(now)); delay > backlog {
 		l.delay, l.delayAt = max(delay, l.Delay(now)), now
 	}
 }
@@ -87,9 +87,9 @@ func (l *Link) delivered(now clock.Time) {
 func (l *Link) Forget() { *l = Link{doubtedAt: l.doubtedAt} }
 
 // WantsProbe reports whether a probe should leave now, if they are to be gap apart. Probes share the queue that they
-// measure, and can be most of it. So a peer that is a Backlog behind gets only enough of them to show when it has caught up.
+// measure, and can be most of it. So a peer that is far behind gets only enough of them to show when it has caught up.
 func (l *Link) WantsProbe(now clock.Time, gap time.Duration) bool {
-	if l.waited(now) > l.distance+Backlog {
+	if l.waited(now) > l.distance+4*longQueue {
 		gap = max(gap, longQueue)
 	}
 	return now.Sub(l.probed) >= gap-ProbeGap/2 || mutant.On("probes-overload-a-peer")
@@ -159,7 +159,7 @@ func (l *Link) Dwarfs(other *Link) bool {
 // Delay returns how long the peer may take to acknowledge an append, if that is over a second and its queue
 // is moving. Answers are then late by little and by much in turn, so it is the longest since they became that late.
 func (l *Link) Delay(now clock.Time) time.Duration {
-	if now.Sub(l.delayAt) >= stuckAfter {
+	if now.Sub(l.delayAt) >= backlog {
 		return 0
 	}
 	return l.delay

@@ -45,8 +45,8 @@ func TestTheStateOfALink(t *testing.T) {
 		backlogged          bool
 	}{
 		"a short queue":            {trip: 90 * milli, want: Up},
-		"a standing queue":         {trip: 150 * milli, want: Behind},
-		"a backlog":                {trip: 450 * milli, want: Behind, backlogged: true},
+		"a standing queue":         {trip: 800 * milli, want: Behind},
+		"a backlog":                {trip: 1100 * milli, want: Behind, backlogged: true},
 		"no answer, but it moves":  {delivered: 1, received: 1, want: Behind, backlogged: true},
 		"nothing gets there":       {received: 1, want: Stuck, backlogged: true},
 		"nothing comes back":       {delivered: 1, want: Stuck, backlogged: true},

@@ -18,7 +18,7 @@ type Right uint8
 const (
 	Vote    Right = 1 << iota // It counts toward a majority.
 	Succeed                   // It is a good heir to a leadership.
-	Renew                     // Its heartbeats win support even if the fault is its own. A Backlog still ends that once.
+	Renew                     // Its heartbeats win support even if the fault is its own. A backlog still ends that once.
 )
 
 var rights = [...]Right{
@@ -34,14 +34,12 @@ func (s State) May(r Right) bool { return rights[s]&r != 0 }
 func (s State) String() string { return [...]string{"down", "stuck", "behind", "up"}[s] }
 
 const (
-	// Backlog is the queue at which a node has no time left to hand its leaderships over.
-	Backlog = 400 * time.Millisecond
-
 	// longQueue is one that clients notice. It is standing once heartbeats have met it for three times as long.
-	longQueue = Backlog / 4
+	longQueue = 100 * time.Millisecond
 
-	// stuckAfter is how long a count may stand still while a probe is owed.
-	stuckAfter = time.Second
+	// backlog is a wait that costs clients about as much as a death would, be it in a queue or at a count that stands still.
+	// A node near its limit is often half as far behind. To take all its leaders for that only makes cold heirs the next.
+	backlog = time.Second
 )
 
 // State returns the link's state as of the peer's last heartbeat. So a pause, which stops those too, is no queue.
@@ -50,7 +48,7 @@ func (l *Link) State(echoes bool) State {
 	switch {
 	case !echoes:
 		return Down
-	case l.waited(l.heardAt) > l.distance+stuckAfter && l.heardAt.Sub(min(l.deliveredAt, l.receivedAt)) > stuckAfter:
+	case l.waited(l.heardAt) > l.distance+backlog && l.heardAt.Sub(min(l.deliveredAt, l.receivedAt)) > backlog:
 		return Stuck
 	case l.standing() > 3*longQueue || l.Narrow() || l.beat.SlowClock:
 		return Behind
@@ -71,16 +69,16 @@ func (l *Link) Clear() bool { return l.longSince == 0 && l.doubtedAt == 0 && !l.
 
 // Narrow reports whether large probes are lost. The first may have to wait for a connection.
 func (l *Link) Narrow() bool {
-	return l.triedSince != 0 && l.heardAt.Sub(l.triedSince) > 2*stuckAfter+4*(l.distance+l.queue)
+	return l.triedSince != 0 && l.heardAt.Sub(l.triedSince) > 2*backlog+4*(l.distance+l.queue)
 }
 
-// Backlogged reports whether the peer cannot be left to give up its leaderships by itself.
-func (l *Link) Backlogged() bool { return l.standing() > 0 && l.queue > Backlog || l.beat.SlowClock }
-
-// LosingGround reports whether it is Backlogged, or will soon be if its queue grows as it has.
+// LosingGround reports whether the peer has a backlog, or has got through less than an eighth of its work since its queue became long.
 func (l *Link) LosingGround() bool {
-	return l.standing() > 0 && l.queue > min(longQueue+l.standing()/2, Backlog) || l.beat.SlowClock
+	return l.standing() > 0 && l.queue > min(longQueue+l.standing()*7/8, backlog) || l.beat.SlowClock
 }
+
+// Backlogged reports whether that has gone so far that the peer cannot be left to give up its leaderships by itself.
+func (l *Link) Backlogged() bool { return l.LosingGround() && l.queue > backlog/2 || l.beat.SlowClock }
 
 // A Finding is what a node tells a peer of a fault that it lays at that peer's door.
 type Finding uint8

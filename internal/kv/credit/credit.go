@@ -22,8 +22,8 @@ import (
 
 const (
 	// horizon is how much of a peer's work may wait for it, at the rate that it has lately shown. Bytes alone say
-	// too little of a peer that lacks CPU. It is over health.Backlog, so that credit hides no backlog.
-	horizon = 3 * health.Backlog / 2
+	// too little of a peer that lacks CPU. It is several times the queue that makes a link health.Behind, so credit hides none.
+	horizon = 600 * time.Millisecond
 
 	// lostAfter is how long an account without credit waits for a probe's answer, before it sends another.
 	lostAfter = 200 * time.Millisecond

@@ -92,7 +92,8 @@ func TestAPeerIsBlamedOnlyBesideTheOthers(t *testing.T) {
 		want  health.Finding // Of the last.
 	}{
 		"mildly slow":               {[]fakePeer{queues(2 * ms), queues(6 * ms)}, health.Prompt},
-		"backlogged":                {[]fakePeer{queues(2 * ms), queues(450 * ms)}, health.Backlogged},
+		"near its limit":            {[]fakePeer{queues(30 * ms), queues(450 * ms)}, health.Slow},
+		"backlogged":                {[]fakePeer{queues(2 * ms), queues(1100 * ms)}, health.Backlogged},
 		"one of two slow ones":      {[]fakePeer{queues(ms), queues(ms), queues(150 * ms), queues(150 * ms)}, health.Slow},
 		"the main partner":          {[]fakePeer{joiner, queues(150 * ms)}, health.Slow},
 		"a slow disk":               {[]fakePeer{syncs(ms), syncs(100 * ms)}, health.Prompt},
@@ -129,10 +130,10 @@ func TestAnObserverWithoutRoomBlamesNobody(t *testing.T) {
 }
 
 func TestABacklogEndsOneEpoch(t *testing.T) {
-	o := observe(queues(ms), queues(600*ms))
+	o := observe(queues(ms), queues(1200*ms))
 	p := o.lastPeer()
 	first := p.GivenEpoch()
-	o.run(4 * Interval)
+	o.run(6 * Interval)
 	o.commits, o.fakes[0].queue = 60*ms, 20*ms // It has taken over the first ranges.
 	o.run(SupportDuration)
 	second := p.GivenEpoch()
@@ -144,6 +145,17 @@ func TestABacklogEndsOneEpoch(t *testing.T) {
 	o.run(time.Second)
 	if p.Deposed(first) {
 		t.Error("its old terms get no support once it is well")
+	}
+}
+
+func TestANodeNearItsLimitKeepsItsSupport(t *testing.T) {
+	o := observe(queues(ms), queues(ms))
+	first := o.lastPeer().GivenEpoch()
+	for range 100 {
+		o.fakes[1].queue = min(o.fakes[1].queue+50*ms, 800*ms) // It gets through two thirds of its work.
+		if found := o.run(100 * ms); found[1] == health.Backlogged || o.lastPeer().GivenEpoch() != first {
+			t.Fatalf("it is deposed at %v", o.fakes[1].queue)
+		}
 	}
 }
 
