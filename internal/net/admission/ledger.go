@@ -172,8 +172,15 @@ func (l *Ledger[T]) useBooking(by *Client, e *Entry) bool {
 	return i >= 0
 }
 
-// HandBack takes a write that a later stage is too short of something to serve. It reports whether the
-// write waits. If not, its patience has run out, and End must follow.
+// Keep gives a read its patience, before HandBack. Until a stage is short, a read needs neither room nor the Ledger.
+func (l *Ledger[T]) Keep(e *Entry, left time.Duration) {
+	if e.until == 0 {
+		e.arrived, e.until = l.now, l.now.Add(Patience(left))
+	}
+}
+
+// HandBack takes a call that a later stage is too short of something to serve. It reports whether the
+// call waits. If not, its patience has run out, and End must follow.
 func (l *Ledger[T]) HandBack(call T, e *Entry, short wire.Shortage) (waits bool) {
 	startAt := l.now.Add(max(Tick, l.now.Sub(e.arrived)/2))
 	if startAt >= e.until {
@@ -238,8 +245,8 @@ func (l *Ledger[T]) Due() (start []T, refuse []Refusal[T]) {
 // expire appends the calls in g whose patience has run out. If writes that were handed back
 // hold the room, their reason is the better one.
 func (l *Ledger[T]) expire(refuse []Refusal[T], g *gate[held[T]], why wire.Shortage) []Refusal[T] {
-	if len(l.handedBack) > 0 && l.gateOf(l.handedBack[0].entry) == g {
-		why = l.handedBack[0].short
+	if i := slices.IndexFunc(l.handedBack, func(h held[T]) bool { return h.entry.Open() && l.gateOf(h.entry) == g }); i >= 0 {
+		why = l.handedBack[i].short
 	}
 	for _, h := range g.remove(func(h held[T]) bool { return h.entry.until <= l.now }) {
 		refuse = append(refuse, Refusal[T]{l.left(h).call, why})

@@ -116,7 +116,7 @@ func (p *port) serveDue() (more bool) {
 		case call.client.out.isClosed():
 			call.Reply(wire.Response{Code: wire.Unavailable})
 		default:
-			call.client.handler.Serve(call.client.who, one)
+			call.client.start(one)
 		}
 	}
 	for _, r := range refuse {
@@ -155,7 +155,7 @@ func (c *servedConn) enter(calls []Call) {
 		for to = from; to < len(calls) && verdicts[to] == admission.Start; to++ {
 		}
 		if to > from {
-			c.handler.Serve(c.who, calls[from:to])
+			c.start(calls[from:to])
 		}
 		if to < len(calls) && verdicts[to] == admission.Refuse {
 			calls[to].refuseLater(admission.Patience(calls[to].Request.Deadline.Sub(now)))
@@ -178,9 +178,14 @@ func (c *Call) refuseLater(wait time.Duration) {
 func (c *Call) settle(resp *wire.Response) (kept bool) {
 	p, req := c.client.port, &c.Request
 	ledger := p.lock()
-	if resp.Code == wire.Overloaded && resp.Detail != "" && resp.Clock == 0 && req.Unanswered == 0 && !req.Forward && !p.closed {
+	if resp.Code == wire.Overloaded && resp.Detail != "" && resp.Clock == 0 && req.Unanswered == 0 && !req.Forward && !p.closed && !c.client.account.Closed() {
 		again := []Call{*c} // Whoever has answered c may still look at it.
 		again[0].waited = true
+		if c.isRead() {
+			ledger.Keep(&again[0].entry, req.Deadline.Sub(clock.Now()))
+			c.client.account.Expect(callBytes - int(c.expected)) // Or it would hold up the calls whose answers fit.
+			c.expected, again[0].expected = callBytes, callBytes
+		}
 		kept = ledger.HandBack(again, &again[0].entry, wire.Shortage(resp.Detail))
 	}
 	if !kept {

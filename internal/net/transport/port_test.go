@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
+	"github.com/drover-kv/drover/internal/net/quota"
 )
 
 // An answer waits out any silence, which a busy machine can cause.
@@ -86,5 +88,54 @@ func TestWritesWaitForRoomAndReadsPassThem(t *testing.T) {
 	(<-started).Reply(wire.Response{})
 	if resp := <-next; resp.Code != wire.OK {
 		t.Errorf("once there is room, a write gets %+v", resp)
+	}
+}
+
+func TestAReadWaitsOutAShortage(t *testing.T) {
+	t.Parallel()
+	var starts atomic.Int32
+	s, addr := listen(t, nil)
+	s.Activate(Services{Self: self, Clients: serveFunc(func(_ Principal, c *Call) {
+		if starts.Add(1) == 1 {
+			c.Answer(wire.ShortForReads.Refusal())
+		} else {
+			c.Answer(wire.Response{})
+		}
+	})})
+	a := make(answer, 1)
+	if err := connect(t, addr, nil).Send(&wire.Request{Op: wire.Get, Range: 2, Key: []byte("k")}, clock.Now().Add(time.Hour), a); err != nil {
+		t.Fatal(err)
+	}
+	if resp := <-a; resp.Code != wire.OK {
+		t.Errorf("the answer is %+v", resp)
+	}
+}
+
+func TestAValueIsNotReadAgainUntilItFits(t *testing.T) {
+	t.Parallel()
+	const budget = 32 << 20
+	pool := quota.NewPool(quota.Limits{Connections: 64, Clients: 32, Bytes: budget})
+	_, far := net.Pipe()
+	hoarder := pool.Admit(far)
+	hoarder.Authenticate("")
+	hoarder.Hold(budget)
+	defer hoarder.Hold(-budget)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := NewServer(l, nil, pool, nil)
+	defer s.Close()
+	var reads atomic.Int32
+	s.Activate(Services{Self: self, Clients: serveFunc(func(_ Principal, c *Call) {
+		reads.Add(1)
+		c.Answer(wire.Response{Value: make([]byte, wire.MaxValueBytes)})
+	})})
+	a, began := make(answer, 1), time.Now()
+	if err := connect(t, l.Addr().String(), nil).Send(&wire.Request{Op: wire.Get, Range: 2, Key: []byte("k")}, clock.Now().Add(time.Hour), a); err != nil {
+		t.Fatal(err)
+	}
+	if resp := <-a; resp.Detail != string(wire.ShortForAnswers) || reads.Load() != 1 || time.Since(began) < admission.MaxWait/2 {
+		t.Errorf("after %d reads in %v, the answer is %q", reads.Load(), time.Since(began), resp.Detail)
 	}
 }
