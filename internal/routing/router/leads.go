@@ -87,12 +87,21 @@ func (r *Router) askLeads(t target, within time.Duration, now clock.Time) {
 	t.conn.AskLeads(func(leads wire.Leads) { go r.learnLeads(t.node, leads, now) })
 }
 
+// learnLeads looks only at the ranges whose terms are news since the node's last list. Each costs misses of the CPU's
+// caches, and a quiet client would spend more on them than on its calls. A write finds its clock in the list itself.
 func (r *Router) learnLeads(of *node, leads wire.Leads, asked clock.Time) {
 	of.leads.mu.Lock()
+	before := of.leads.leads
 	of.leads.leads, of.leads.asOf = leads, asked
 	of.leads.mu.Unlock()
 	gaining := false
 	for _, lead := range leads {
+		for len(before) > 0 && before[0].Range < lead.Range {
+			before = before[1:]
+		}
+		if len(before) > 0 && before[0].Range == lead.Range && before[0].Term == lead.Term {
+			continue
+		}
 		if s := r.table.withID(lead.Range); s != nil {
 			freed, news := s.hearLead(of, lead, asked)
 			gaining = gaining || news
