@@ -36,15 +36,16 @@ const (
 // them, and splits those again. Only the first stage's ranges are scattered, because later splits
 // leave the nodes even. Neighbouring keys get hot together and must not all be on the same nodes,
 // so the first stage makes as many ranges as its 3 nodes can hand out in half a minute.
-func stages(nodes int) []int {
+func stages(nodes, keys int) []int {
 	const (
 		mostScattered = 12_000
 		mostPerNode   = 250
+		leastCut      = 4 // A move costs as much as making dozens of ranges, so each range that is moved should become this many.
 		// With this many, a range more or less is within the planner's tolerance,
 		// and the last split needs no moves at all.
 		finePerNode = 40
 	)
-	perNode := min(max(mostScattered/nodes, 2), mostPerNode)
+	perNode := min(max(mostScattered/nodes, 2), mostPerNode, max(keys/nodes/leastCut, finePerNode))
 	if perNode >= finePerNode {
 		return []int{perNode * nodes}
 	}
@@ -71,7 +72,7 @@ func (o *Operator) Split(ctx context.Context, given []api.Key) (api.SplitResult,
 	keys = s.remaining(slices.Compact(keys))
 
 	nodes := len(o.agent.someMembers(len(o.agent.MemberList().Members))) + 1
-	for _, parts := range stages(nodes) {
+	for _, parts := range stages(nodes, len(keys)) {
 		if len(keys) >= 2*parts && o.agent.rangeMap.Len() < parts/2 && nodes >= ranges.Copies {
 			if err := s.splitAll(ctx, dividers(keys, parts)); err != nil {
 				return s.result(keys), err

@@ -43,7 +43,7 @@ func TestEachStageOfASplitRefinesTheLastIntoEqualParts(t *testing.T) {
 	for i := 1; i < 90_000; i++ {
 		keys = append(keys, fmt.Sprintf("%05d", i))
 	}
-	coarse, fine := dividers(keys, stages(500)[0]), dividers(keys, stages(500)[1])
+	coarse, fine := dividers(keys, stages(500, len(keys))[0]), dividers(keys, stages(500, len(keys))[1])
 	for _, key := range coarse {
 		if _, found := slices.BinarySearch(fine, key); !found {
 			t.Errorf("%s would leave a sliver", key)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -11,24 +12,33 @@ import (
 // news for every node. So the number of moves at a node follows how promptly they begin. That takes a call to
 // the leader, a commit and a report, and so is late if the range's nodes or the planner's own are behind.
 const (
+	// A move of pacedBytes or more is late after promptStart. A smaller one has nothing else to hold it back, and
+	// is late sooner: clients wait in the same queues.
 	promptStart = 500 * time.Millisecond
+	pacedBytes  = 1 << 20
 
 	leastWindow = 1
+	firstWindow = 4
 	mostWindow  = receiveDocketBytes / leastMoveBytes
 )
+
+// ReportsPerSecond is how many reports a planner gets from all nodes together, at most, unless they have a backlog.
+const ReportsPerSecond = 2000
 
 // A window is how many moves a node may be receiving at once. It may give up twice as many replicas.
 type window struct {
 	moves    int
 	shrankAt clock.Time
+	quickest time.Duration // Of all starts. To be far away is not to be late.
 }
 
-// note takes in how long a move that was ordered at since has taken to begin, or to fail.
-func (w *window) note(since, now clock.Time) {
-	if now.Sub(since) <= promptStart {
+// note takes in that a move which was ordered at since has begun or failed, and how long it could take without being late.
+func (w *window) note(since, now clock.Time, prompt time.Duration) {
+	switch took := now.Sub(since); {
+	case took <= prompt-promptStart/10:
 		w.moves = min(w.moves+1, mostWindow)
-	} else if since >= w.shrankAt { // Earlier moves say nothing of the present window.
-		w.moves, w.shrankAt = max(w.moves/int(1+now.Sub(since)/promptStart), leastWindow), now
+	case took > prompt && since >= w.shrankAt: // Earlier moves say nothing of the present window.
+		w.moves, w.shrankAt = max(w.moves/int(1+took/prompt), leastWindow), now
 	}
 }
 
@@ -37,14 +47,32 @@ func (w *window) admits(pending int, priority ranges.Priority) bool {
 	return pending < w.moves || priority == ranges.Repair
 }
 
-// noteStart passes to the windows of a move's nodes how long it has taken to begin, or to fail.
-func (f *pendingOp) noteStart(now clock.Time) {
+// noteStart passes to the windows of a pending move's nodes how long it has taken to begin, or to fail.
+func (ri *rangeInfo) noteStart(now clock.Time, members int) {
+	f := ri.pending
 	if f.kind != Move {
 		return
 	}
+	queues := promptStart/3 + promptStart*time.Duration(min(ri.Bytes, pacedBytes))/pacedBytes
+	unreported := time.Duration(members) * time.Second / ReportsPerSecond
 	for _, n := range [...]*node{f.to, f.from} {
 		if n != nil {
-			n.window.note(f.since, now)
+			w := &n.window
+			w.quickest = min(cmp.Or(w.quickest, promptStart), max(now.Sub(f.since), 1))
+			w.note(f.since, now, min(w.quickest+queues, promptStart)+unreported)
+		}
+	}
+}
+
+// narrowWindows has a large cluster of small ranges find out how many moves its clients can bear, whenever it does not know.
+func (p *Planner) narrowWindows() {
+	if p.members <= meshNodes || p.allRequests() == 0 {
+		return
+	}
+	first := max(firstWindow, int(mostWindow*min(p.meanBytes/pacedBytes, 1)))
+	for _, n := range p.nodes {
+		if n.window.quickest == 0 || p.running+p.reserved == 0 && !p.replicaBalancing.active {
+			n.window.moves = min(n.window.moves, first)
 		}
 	}
 }

@@ -45,3 +45,20 @@ func TestNoReplicaLeavesASlowNodeWhileManyAreSlow(t *testing.T) {
 		t.Errorf("%d replicas have moved", m.moves)
 	}
 }
+
+func TestSmallRangesUnderLoadBeginWithFewMovesAndYieldSooner(t *testing.T) {
+	for bytes, want := range map[int64][2]int{1 << 10: {firstWindow, leastWindow}, 2 * pacedBytes: {mostWindow, mostWindow}} {
+		const joining = 8
+		m := even(t, 14, 20_000, bytes)
+		for _, r := range m.ranges[1:] {
+			r.ReadsPerS = 10
+			m.SetRange(m.now, *r)
+		}
+		m.run(time.Minute)
+		m.join(joining)
+		first, late := m.beginLate(tick, tick), m.beginLate(4*tick, 4*time.Second)
+		if got := [2]int{first / joining, late / joining}; got != want {
+			t.Errorf("with ranges of %d bytes, a node gets %v moves at first and once they are late, want %v", bytes, got, want)
+		}
+	}
+}
