@@ -112,6 +112,14 @@ func (o *Operator) pick(q api.RangeQuery) (routes []ranges.Route) {
 		}
 		return routes
 	}
+	if q.ID == 0 && !q.Unavailable && q.Limit > 0 {
+		from := string(*cmp.Or(q.From, new(api.Key)))
+		if route, holds := o.agent.rangeMap.Lookup([]byte(from)); holds {
+			from = route.Desc.Span.Start
+		}
+		routes, _ = o.agent.rangeMap.Stretch(from, q.Limit)
+		return routes
+	}
 	for route := range o.agent.rangeMap.All {
 		if end := api.Key(route.Desc.Span.End); q.ID == route.Desc.ID || q.ID == 0 && (q.From == nil || end == "" || end > *q.From) {
 			routes = append(routes, route)

@@ -43,7 +43,9 @@ func (a *Agent) reachedFrom(ctx context.Context, id ranges.NodeID) (reached bool
 	if err != nil || hello.Run != a.run {
 		return false, err
 	}
-	a.reachedBy.Store(uint32(id))
+	if id != a.reporter.Planner() || a.reachedBy.Load() == 0 { // Every node asks the planner's, which has enough to do.
+		a.reachedBy.Store(uint32(id))
+	}
 	return true, nil
 }
 
