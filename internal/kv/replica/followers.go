@@ -90,6 +90,7 @@ func (r *Replica) driveFollowers() {
 		case f.ID == l.transfer.Successor() || f.ID == r.State.Desc.Move.Target:
 			timeout = urgentAfter
 		}
+		timeout = max(timeout, f.Peer.Delay(r.env.Now())) // Thousands of ranges that asked again would be most of its queue.
 		if r.due(f.Since.Add(timeout)) {
 			r.sendRaftHeartbeat(f)
 			r.due(f.Since.Add(timeout))
