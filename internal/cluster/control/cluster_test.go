@@ -278,7 +278,7 @@ func TestWithNoPlannerARestartedNodeStillKnowsEveryRange(t *testing.T) {
 	if s.Even || s.Stale == "" || s.Planner != 0 || len(c.ranges(api.RangeQuery{})) != len(all) {
 		t.Errorf("got %+v", s)
 	}
-	if settings, err := c.admin.Settings(c.ctx); err != nil || settings[0].Value != "64MiB" {
+	if settings, err := c.admin.Settings(c.ctx); err != nil || !slices.ContainsFunc(settings, func(s api.Setting) bool { return s.Name == "range-size" && s.Value == "64MiB" }) {
 		t.Errorf("settings: %+v, %v", settings, err)
 	}
 }
