@@ -11,6 +11,7 @@ package reclaim
 import (
 	"bytes"
 	"sort"
+	"time"
 )
 
 const (
@@ -32,6 +33,9 @@ const (
 	// While replicas leave, a file loses values all the time. One that was rewritten then
 	// would soon be due again, and rewrites and their discards slow the Raft log's syncs.
 	deadShareWhileLeaving = 0.4
+	// What they leave behind is rewritten away at leftBytesPerS, and not all at once, unless more than this is dead.
+	deadShareAfterLeaving = 0.6
+	leftBytesPerS         = 8 << 20
 	// A full disk takes no writes, so it has nothing better to do than to free what is
 	// deleted, at any price. It bears this share of waste of each kind.
 	wasteShareWhenFull = 1.0 / 64
@@ -106,10 +110,28 @@ func Take(upper, bottom []Table) (s Survey) {
 // Conditions are what decides how much waste is borne.
 type Conditions struct {
 	MemtableBytes int64
-	DiskBytes     int64 // All of the engine's files.
-	RoomBytes     int64 // Until the disk is nearly full; negative past that.
-	Full          bool  // The disk takes only deletes, or is close to that, or was a moment ago.
-	Leaving       bool  // A replica was dropped a moment ago.
+	DiskBytes     int64   // All of the engine's files.
+	RoomBytes     int64   // Until the disk is nearly full; negative past that.
+	Full          bool    // The disk takes only deletes, or is close to that, or was a moment ago.
+	Leaving       bool    // A replica was dropped a moment ago.
+	Left          float64 // See Remains.
+}
+
+// Remains are the dead values that replicas have left behind, and that need not be gone yet.
+type Remains struct{ bytes float64 }
+
+// Step takes how many of valueBytes are dead or dropped, some time after its last call. It returns
+// Conditions.Left, which is how much more of them may be dead than usual. A quiet store has no reason to wait.
+func (r *Remains) Step(c Conditions, deadBytes, valueBytes int64, elapsed time.Duration, quiet bool) (left float64) {
+	switch excess := float64(deadBytes) - deadShareWithRoom*float64(valueBytes); {
+	case c.Leaving:
+		r.bytes = excess
+	case quiet:
+		r.bytes = 0
+	default:
+		r.bytes -= leftBytesPerS * elapsed.Seconds()
+	}
+	return min(max(r.bytes, 0)/float64(max(valueBytes, 1)), deadShareAfterLeaving-deadShareWithRoom)
 }
 
 // ease is 1 while the engine could grow by a quarter, and falls to 0 as the room goes.
@@ -122,9 +144,9 @@ func (c Conditions) DeadShare() float64 {
 	if c.Full {
 		return wasteShareWhenFull
 	}
-	withRoom := deadShareWithRoom
+	withRoom := deadShareWithRoom + c.Left
 	if c.Leaving {
-		withRoom = deadShareWhileLeaving
+		withRoom = max(withRoom, deadShareWhileLeaving)
 	}
 	return deadShareWhenNearlyFull + (withRoom-deadShareWhenNearlyFull)*c.ease()
 }

@@ -1,6 +1,9 @@
 package reclaim
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 const gb = 1 << 30
 
@@ -84,5 +87,36 @@ func TestRewritesWaitForReplicasToLeaveWhileThereIsRoom(t *testing.T) {
 	leaving.RoomBytes = 0
 	if !leaving.RewritesDue(15, 100) {
 		t.Errorf("bears %v on a disk that is nearly full", leaving.DeadShare())
+	}
+}
+
+func TestWhatReplicasLeaveBehindGoesGraduallyUnderLoad(t *testing.T) {
+	var remains Remains
+	c, dead, values := roomy, int64(8*gb), int64(15*gb)
+	second := func(quiet bool) (freed int64) {
+		c.Left = remains.Step(c, dead, values, time.Second, quiet)
+		for c.RewritesDue(dead-freed, values-freed) {
+			freed += 1 << 20
+		}
+		dead, values = dead-freed, values-freed
+		return freed
+	}
+	c.Leaving = true
+	second(false)
+	c.Leaving = false
+	busy, full := remains, c
+	full.RoomBytes = 0
+	if busy.Step(c, dead, values, time.Second, true) != 0 || full.DeadShare() != deadShareWhenNearlyFull {
+		t.Error("a quiet store waits, or one that is nearly full")
+	}
+	var freed int64
+	for seconds := range int64(12 * 60) {
+		freed += second(false)
+		if freed > (seconds+2)*leftBytesPerS*5/4 { // The usual fifth of the files goes with them.
+			t.Fatalf("%d MiB are freed in %d s", freed>>20, seconds+1)
+		}
+	}
+	if float64(dead) > deadShareWithRoom*float64(values) {
+		t.Errorf("%d of %d bytes are still dead", dead, values)
 	}
 }
