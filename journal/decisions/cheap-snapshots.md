@@ -15,7 +15,7 @@ At the receiver each value got a block of its own, and Pebble hands every block 
 | **Take handles from Pebble's iterator, and read the files of values ourselves** | 1.1 to 1.9 | Kept. It uses Pebble's public packages, but knows the layout of two kinds of block, as the scrub already did of one |
 | Give `blob.ValueFetcher` a reader of our own | Not built | Its interfaces name Pebble's internal types, and it would still copy each block |
 | Stage tables in Pebble's older row format, whose writer has no goroutine | Not built | The scrub of 0.2.0 cannot read their index, so a node could not go back |
-| An immutable base file for each range | About 1, and 1 at the receiver, in an earlier trial | Not built yet. Only it helps small values, and spares the compaction |
+| An immutable base file for each range | About 1, and 1 at the receiver, in an earlier trial | [Tried, and not kept](base-files.md) |
 
 ## The design
 A view gathers 8 MiB of keys with one iterator, and notes where each value is. It then opens each file of values in turn, reads extents of up to 128 KiB, checks the sum of each block that it uses, and copies the values into place.
@@ -50,4 +50,4 @@ Over half of that receiver's profile was the kernel giving the row cache and the
 The first version gave all staged tables the larger blocks. `TestTheMirrorHasTheRecordsOfASnapshot` failed: one bad block then costs twice as many small values. Such tables are never rewritten to separate their values, so gets would have paid for good.
 
 ## What is left
-The first compaction is now over half of the cost, since Pebble 2.1 cannot ingest files of values.
+The first compaction is now over half of the cost, since Pebble 2.1 cannot ingest files of values. See [base-files.md](base-files.md).
