@@ -8,6 +8,7 @@ Written by `go run ./tools/journal`.
 - [Admission control: credits](decisions/admission.md)
 - [A backup is one instant](decisions/backup-of-one-instant.md)
 - [Backup and restore](decisions/backup.md)
+- [Base files, and other ways to write a moved byte once](decisions/base-files.md)
 - [Telling a follower that is behind from one that is stuck](decisions/behind-or-stuck.md)
 - [Guarded buckets, and a way in from Redis](decisions/buckets-and-imports.md)
 - [A rolling restart waits for the node that catches up](decisions/catching-up.md)
