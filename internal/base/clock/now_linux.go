@@ -43,9 +43,9 @@ type rawReading struct {
 var latest atomic.Pointer[rawReading]
 
 // serves reports whether r, which may be nil, is out by well under Precision when Go's clock reads slewed.
-// That is negative within package synctest, where it stands still.
+// One whose thread was held up would lag by as long, and a timer could seem to end early. slewed is negative within package synctest, where it stands still.
 func (r *rawReading) serves(slewed time.Duration) bool {
-	return r != nil && slewed >= 0 && slewed < r.before+Precision/8
+	return r != nil && slewed >= 0 && slewed < r.before+Precision/8 && r.after-r.before < Precision/512
 }
 
 func (r *rawReading) at(slewed time.Duration) Time { return max(r.least, r.raw.Add(slewed-r.after)) }
