@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,10 +44,13 @@ func shapes() []shape {
 	get := func(name string, keys, depth int) shape {
 		return shape{name, keys, depth, drover.Get, func(k []byte) []any { return []any{"get", k} }}
 	}
+	scan := func(name string, end func(k []byte) []byte) shape {
+		return shape{name, shapeKeys, 32, func(k []byte) drover.Op { return drover.ScanPage(k, end(k), 10) }, func(k []byte) []any { return []any{"range", k, end(k), "limit", 10} }}
+	}
 	return []shape{
 		put("put-100B", shapeKeys, 256, small), get("get-100B", shapeKeys, 256),
 		put("put-one-key", 1, 256, small), get("get-one-key", 1, 256),
-		{"scan-10", shapeKeys, 32, func(k []byte) drover.Op { return drover.ScanPage(k, []byte("z"), 10) }, func(k []byte) []any { return []any{"range", k, "z", "limit", 10} }},
+		scan("scan-10", func(k []byte) []byte { return []byte("z") }), scan("scan-10-apart", func(k []byte) []byte { return fmt.Appendf(nil, "%.2sz", k) }),
 		{"compare-and-set", shapeKeys, 256, func(k []byte) drover.Op { return drover.CompareAndSet(k, small, small) }, func(k []byte) []any { return []any{"set", k, small, "ifeq", small} }},
 		{"put-expiring", shapeKeys, 256, func(k []byte) drover.Op { return drover.Put(k, small).WithTTL(time.Second) }, func(k []byte) []any { return []any{"set", k, small, "ex", 1} }},
 		put("load-1KB", 1<<30, 256, noise[:1000]),
@@ -67,7 +71,7 @@ func BenchmarkShapes(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			d := openDoor(b, name)
 			for _, s := range shapes() {
-				if name != "valkey" || s.name != "scan-10" {
+				if name != "valkey" || !strings.HasPrefix(s.name, "scan") {
 					b.Run(s.name, func(b *testing.B) { d.measure(b, s) })
 				}
 			}
