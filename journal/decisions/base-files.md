@@ -11,7 +11,7 @@ That compaction is [over half of what a moved GB costs](cheap-snapshots.md).
 | Flushed | Sends the pairs through the memtable, whose flush separates them at once |
 | Base files | Copies the range's one immutable file as it lies, and ingests only the writes since. Pebble holds only those, until a *fold* merges them into a new base |
 
-Package `basetrial` has the last two over the real engine, and checks every get. It has no scans, splits, recovery from a crash or salvage.
+Commit `83a0e809` has package `basetrial`, which was removed afterwards. It has the last two over the real engine, and checks every get. It has no scans, splits, recovery from a crash or salvage.
 
 ## Measurements
 `BenchmarkDesigns`, on four cores of a shared VM, with files in memory, 64 MiB for Pebble and no row cache. Eight ranges of 32,000 keys were overwritten 2.7 times at random, and each was folded once in 0.9 times.
@@ -42,7 +42,7 @@ The stores are small: 260 and 31 MB. Small values are never separated, so their 
 
 - They do not write the data once. An average range has later writes of a third of its size, which are sent besides the base, and written twice. So they reach 4.8 s/GB, and not the 2.5 that we hoped for.
 - Every reader and every guard of the data would have to learn of a second kind of file: scans in both directions, the key index, backups, splits and merges, the scrub, salvage, recovery, and the room on a full disk.
-  Each of those has lost data at some time in this project's tests. We could not have built and checked them all for this release.
+  A mistake in any of them loses data, and we could not have built and checked them all for this release.
 - In the main job on cloud machines, sending snapshots took 2 to 4% of the old nodes' CPU. The receivers, which would gain most, had cores to spare.
 
 They are the next step for a release that cares about ranges of 256 MB, or about small values.
