@@ -20,6 +20,6 @@ func (g *givingWay) try() {
 	if began := sinceStart(); began >= g.notBefore {
 		runtime.Gosched()
 		now := sinceStart()
-		g.notBefore = now + giveWayShare*(now-began-maxRest)
+		g.notBefore = now + giveWayShare*(now-began-roundEvery)
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/net/poll"
@@ -27,7 +28,8 @@ const (
 //
 // The node's admission.Ledger bounds clients' calls, and functions are bounded by their senders.
 type inbox struct {
-	wake *poll.Signal
+	wake  *poll.Signal
+	items atomic.Int32 // Calls and notes, since the first loop last counted them.
 
 	mu      sync.Mutex
 	calls   int
@@ -62,11 +64,13 @@ func (in *inbox) admit(batch []submission) (taken bool) {
 			in.since = batch[0].arrived
 		}
 		in.calls += len(batch)
+		in.items.Add(int32(len(batch) - 1)) // A note follows.
 	}
 	return taken
 }
 
 func (in *inbox) unlockAndWake(u urgency) {
+	in.items.Add(1)
 	in.highest = max(in.highest, u)
 	wakes := in.awaited != 0 && u >= in.awaited
 	if wakes {

@@ -204,16 +204,25 @@ func TestASpareLoopMakesNoRoundWhileTheFirstKeepsUp(t *testing.T) {
 }
 
 func TestHowLongTheLoopRests(t *testing.T) {
+	var r rests
+	var now time.Duration
 	for _, c := range []struct {
-		name       string
-		took, want time.Duration
+		name            string
+		rounds, inputs  int
+		gap, took, want time.Duration
 	}{
-		{"a lone caller's round", roundCost, 0},
-		{"a little more work", roundCost + time.Microsecond, restFactor * time.Microsecond},
-		{"a busy round", maxRest / 2, maxRest / 2},
-		{"a long round", 2 * maxRest, 0},
+		{"a lone caller's rounds", 100, 1, roundEvery, roundEvery / 2, 0},
+		{"busy rounds", 100, 5, roundEvery, roundEvery / 4, roundEvery * 3 / 4},
+		{"a small round among those", 1, 1, roundEvery, roundEvery / 2, roundEvery / 2},
+		{"a long round", 1, 50, roundEvery, 2 * roundEvery, 0},
+		{"the first round after a lull", 1, 1, time.Second, roundEvery / 2, 0},
 	} {
-		if got := restAfter(c.took); got != c.want {
+		var got time.Duration
+		for range c.rounds {
+			now += c.gap
+			got = r.after(now, c.took, c.inputs)
+		}
+		if got != c.want {
 			t.Errorf("after %s the loop rests for %v, want %v", c.name, got, c.want)
 		}
 	}
