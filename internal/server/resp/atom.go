@@ -42,6 +42,11 @@ func newAtom(conditions []wire.Condition, members ...*command) *command {
 	if t.Changes() || len(conditions) > 0 || slices.ContainsFunc(t.Steps, func(s wire.Step) bool { return s.Options.Has(wire.ReturnTTL) }) {
 		c.sendAs(t.Request())
 	}
+	for _, m := range members { // The request has a copy of their values.
+		for i := range m.parts {
+			m.parts[i].Value, m.parts[i].Expected = nil, nil
+		}
+	}
 	return c
 }
 

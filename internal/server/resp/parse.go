@@ -72,14 +72,19 @@ func (p *parser) drop(why error) error {
 	return why
 }
 
-// next returns a command's arguments, or none for a blank one. The caller may
-// keep the arguments, but not the list. After a refusal, parsing can go on.
-func (p *parser) next() ([][]byte, error) {
+// forget lets go of the latest command.
+func (p *parser) forget() {
 	clear(p.args)
 	p.args, p.inlined = p.args[:0], false
 	if cap(p.args) > keptArgs {
 		p.args = nil
 	}
+}
+
+// next returns a command's arguments, or none for a blank one. The caller may
+// keep the arguments, but not the list. After a refusal, parsing can go on.
+func (p *parser) next() ([][]byte, error) {
+	p.forget()
 	if _, err := p.in.Peek(1); err != nil {
 		return nil, err
 	}

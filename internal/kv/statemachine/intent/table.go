@@ -68,7 +68,12 @@ func (in *Intent) pieces(yield func(name []byte, locks []Lock) bool) {
 }
 
 func (in *Intent) encode(locks []Lock) []byte {
-	b := in.Attempt.append(codec.AppendBytes(make([]byte, 0, locks[0].bytes()), in.Ticket))
+	const mostFraming = 20
+	bytes := overhead + len(in.Attempt.Start)
+	for i := range locks {
+		bytes += len(locks[i].Key) + len(locks[i].Value) + mostFraming
+	}
+	b := in.Attempt.append(codec.AppendBytes(make([]byte, 0, bytes), in.Ticket))
 	for _, l := range locks {
 		b = codec.AppendBool(codec.AppendBool(codec.AppendBytes(b, l.Key), l.Changes), l.Found)
 		b = codec.AppendInt(codec.AppendBytes(b, l.Value), l.Deadline)
