@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
@@ -30,6 +31,7 @@ type boundsCollector struct{ first, last []byte }
 func newBoundsCollector() pebble.BlockPropertyCollector { return &boundsCollector{} }
 
 func (c *boundsCollector) AddPointKey(key pebble.InternalKey, _ []byte) error {
+	cores.ShareOneIn(256) // For the flush or compaction that calls it.
 	c.last = append(c.last[:0], asBound(key.UserKey)...)
 	if len(c.first) == 0 {
 		c.first = append(c.first, c.last...)
