@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/trial"
+)
 
 const (
 	// roundEvery is how often a busy node begins a round, unless a sync ends sooner.
@@ -30,5 +34,5 @@ func (r *rests) after(began, took time.Duration, inputs int) time.Duration {
 	if !r.busy {
 		return 0
 	}
-	return max(roundEvery-took, 0)
+	return max(trial.Or(&trial.Every, roundEvery)-took, 0)
 }
