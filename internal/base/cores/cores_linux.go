@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/drover-kv/drover/internal/base/trial"
 )
 
 // quota is the container's limit of CPU, rounded up to at least two cores. The runtime has read it, unless it was given GOMAXPROCS.
@@ -35,13 +33,6 @@ func Usable() int {
 // Until it had a precise timer for that, Linux ended a slice only at its next tick, up to 4 ms late. But it also looks whenever a thread
 // asks for its own CPU time. Unlike a yield, that gives up none of the thread's fair share. See journal/decisions/staying-awake.md.
 func Share() {
-	switch trial.Share.Load() {
-	case 1:
-		return
-	case 2:
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		return
-	}
 	var used unix.Timespec
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/trial"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 )
 
@@ -85,7 +84,7 @@ func (s *Store) groupCommit(now clock.Time, anyway bool) clock.Time {
 		return d.nextSyncAt
 	}
 	if anyway || waiters > 0 {
-		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, trial.Or(&trial.Gap, maxSyncGap)))
+		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, maxSyncGap))
 	}
 	return clock.Never
 }

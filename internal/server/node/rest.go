@@ -1,10 +1,6 @@
 package node
 
-import (
-	"time"
-
-	"github.com/drover-kv/drover/internal/base/trial"
-)
+import "time"
 
 const (
 	// roundEvery is how often a busy node begins a round, unless a sync ends sooner.
@@ -34,5 +30,5 @@ func (r *rests) after(began, took time.Duration, inputs int) time.Duration {
 	if !r.busy {
 		return 0
 	}
-	return max(trial.Or(&trial.Every, roundEvery)-took, 0)
+	return max(roundEvery-took, 0)
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
-
-	"github.com/drover-kv/drover/internal/base/trial"
 )
 
 const (
@@ -45,7 +43,7 @@ func (s *spares) call() {
 // claim reports whether the caller is to see that a round begins now.
 func (s *spares) claim(now time.Duration) bool {
 	began := s.began.Load()
-	return now-time.Duration(began) >= trial.Or(&trial.Long, longRound) && s.firstBusy.Load() && s.began.CompareAndSwap(began, int64(now))
+	return now-time.Duration(began) >= longRound && s.firstBusy.Load() && s.began.CompareAndSwap(began, int64(now))
 }
 
 // serve is a spare loop. It returns when ctx ends.
