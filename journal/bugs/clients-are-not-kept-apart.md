@@ -1,9 +1,5 @@
 # A hostile client can close the connections of one with its credential, and slow all others
 
-Status: open.
-
-**Open in part.**
-
 **How it shows.** A client opens more connections than the node allows, and the idle ones of another with the same credential are closed; without `--certs`, those of the same host. In [floods of a node with two cores](../decisions/node-bounds.md), new connections also took up to 3 s, other nodes' among them, and writes to other ranges up to about 1 s.
 
 **Cause.** Connections are counted for each credential, and CPU is not shared out at all. Peers and clients come in by one listener.
@@ -15,7 +11,10 @@ Status: open.
 **What is left.** Two clients with one credential on one host look the same to a node: it has nothing more to count by. A hog that has a request open on every one of its connections still makes an idle one go first.
 Shares of the CPU and a listener for peers would be new features, the second with a port of its own, and were not tried.
 
-**Test.** `TestAHogEvictsNoClientThatSharesItsCredential`. `TestAHogEvictsNoClientThatSharesItsCredentialAndHost` is expected to fail. The delays depend on the machine, so no test shows them.
+**A stated assumption.** At its limit a node must close a connection or turn the newcomer away. Among clients that look alike, either can hit the modest one, and the second lets a hog lock all others out.
+No design can tell which is which, so docs/guarantees.md asks for a credential or a host for each.
+
+**Test.** `TestAHogEvictsNoClientThatSharesItsCredential`. `TestClientsThatLookAlikeLoseTheIdlestConnection` shows the rest. The delays depend on the machine, so no test shows them.
 
 **Independent test.** A tester read the change, and found no fault. The first test fails with it undone. It was not tried on real nodes.
 

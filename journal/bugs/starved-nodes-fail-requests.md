@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** A starved node answers its heartbeats, but all else waits in its queue. A range that needs it waits too.
 
-**What was tried.** [Such a node now loses its leaderships](../decisions/shunning-on-suspicion.md), which helps where the other two voters are well. Nothing else was yet tried.
+**What was tried.** [Such a node now loses its leaderships](../decisions/shunning-on-suspicion.md), which helps where the other two voters are well. [Followers' credit](../decisions/followers-grant-credit.md) does not end it: that counts bytes, and the script's nodes are short of messages, of which they handle 20 a second.
+In its first second each gets about 50 appends or acknowledgements and as many probes and answers, which is 5 s of work. We then had a leader gather writes into fewer entries while its oldest was over 100 ms old, and probes back off with the wait.
+Appends fell to 14 in that second, and the follower's queue to about 1 s, but the leader's stayed at 4 s. Five other scripts failed, so neither was kept.
 
 **Test.** The script `starved_majority_answers_in_time`, which is expected to fail.
