@@ -159,7 +159,6 @@ Written by `go run ./tools/journal`.
 
 ## Open bugs
 - [A bad block still costs its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
-- [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
@@ -205,6 +204,7 @@ Written by `go run ./tools/journal`.
 - [A Go client ignored a renewed certificate with a lower role](bugs/client-ignores-a-lower-role.md)
 - [The Go client kept a connection that was acknowledged but never answered](bugs/client-keeps-a-stuck-connection.md)
 - [An idle Go client lost the cluster with the nodes that it knew](bugs/client-knows-only-its-seed.md)
+- [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
 - [A command waits for as long as a node is paused](bugs/command-waits-for-a-paused-node.md)
 - [A connection outlived an expired intermediate certificate](bugs/connection-outlives-an-intermediate.md)
 - [A client's connection outlived its certificate](bugs/connection-outlives-its-certificate.md)
