@@ -12,5 +12,7 @@ unfinished Redis handshakes, idle native and Redis connections, half-sent Redis 
 **Cause.** Before a handshake has ended, a valid client cannot be told from a flood on the same host, and such a node has only 320 places. A full queue drops newcomers before the node sees them.
 
 **What was tried.** [Hurrying the flood's guests](silent-flood.md) lets other hosts in. Hurrying them enough to keep the queue from filling failed valid clients on the same host, at 512 MiB too.
+A node now answers no ClientHello whose client has gone. In 100 s of 8,192 unfinished handshakes at the Redis port, 2 of 36 tries at new Redis connections from the same host still failed, and none of 2,093 on kept ones. No design can tell those new ones from the flood.
+The unread gets failed nobody in two runs.
 
 **Test.** `TestAFloodOfHandshakesFailsNoClientOfItsHost`, which is expected to fail, and `TestUnreadRedisGetsFailNoSmallCommand`, which does now and then.

@@ -27,7 +27,7 @@ A listed clock is the leader's estimate, but at most 30 s beyond the range's las
 | And every 1.5 s until one has no news (`8ed89ae5`; two runs) | 1.10; 0.79 | 1.24; 1.24 | 2.34; 2.02 |
 | Every second until four have none, and one from each node that a writer reads from | 0.56 | 0.85 | **1.40** |
 
-A run with 100 clients and ten nodes was more than four cores could carry, and says nothing. The run with 1,000 is owed.
+A run with 100 clients and ten nodes was more than four cores could carry, and says nothing. [Nor could a busy machine carry 1,000](ledger-second-pass.md#a-thousand-clients).
 
 ## What it costs
 - A range that had been quiet for over 30 s is listed with a clock that is too low. If another client then writes to it, and that session is forgotten, the stamp is refused. That takes 38 s or more, or a few when memory is short.

@@ -70,7 +70,4 @@ Scouts; the exemption for silent ranges; the generations of overdue calls; the q
 the totals from the histograms; the count of refused bulk; a replica's four limits on unanswered calls; and two of the pacer's three fixed queues. That is twelve mechanisms, for four new ones: the gate, handing back, booking and headway.
 Forwarded large writes got a limit at their leader, since they pass another node's ledger.
 
-## What is left
-- **The seven estimators of a value's size are all still there.** They could go only if each read stated the most that its answer may hold, and clients of 0.2.0 do not. So answers are forecast by `quota`, and not reserved.
-  A read is still refused if its answer does not fit or 8,192 wait for the disk, and a `GETDEL` if its value has no room. Those refusals name their reason too.
-- A link of a chain, a forwarded write and one whose stamp is far ahead are refused at once by a stage that is short.
+[A second pass](ledger-second-pass.md) gave reads a share of the CPU, and took in the estimators and the refusals that this one had left.
