@@ -46,6 +46,7 @@ Written by `go run ./tools/journal`.
 - ["Even" rides out a node's lapse](decisions/lapses.md)
 - [A node tells a client all that it leads](decisions/leads.md)
 - [Pacing snapshots by a learned baseline](decisions/learned-pace.md)
+- [Reads get a share of the CPU, and only the ledger refuses](decisions/ledger-second-pass.md)
 - [One ledger on each node](decisions/ledger.md)
 - [One state for each link](decisions/link-states.md)
 - [Copysets are listed, and a range that is on none is mended](decisions/listed-copysets.md)
