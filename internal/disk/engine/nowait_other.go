@@ -2,4 +2,4 @@
 
 package engine
 
-func readIfCached(uintptr, []byte, int64) (filled bool) { return false }
+func readIfCached(uintptr, []byte, int64) (filled, begun bool) { return false, false }

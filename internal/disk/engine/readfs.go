@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,17 +89,24 @@ func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 	const mostQuickBytes = 256 << 10 // The collector cannot stop a thread in readIfCached.
 	db, began := f.db, time.Now()
 	db.fileReads.Add(1)
-	if db.opts.FS == vfs.Default && len(p) <= mostQuickBytes && readIfCached(f.Fd(), p, offset) {
-		db.fileReadNanos.Add(int64(time.Since(began)))
+	defer func() { db.fileReadNanos.Add(int64(time.Since(began))) }()
+	var filled, begun bool
+	if db.opts.FS == vfs.Default && len(p) <= mostQuickBytes {
+		filled, begun = readIfCached(f.Fd(), p, offset)
+	}
+	if filled {
 		return len(p), nil
 	}
 	db.opts.OnDiskWait(+1)
-	defer func() {
-		db.opts.OnDiskWait(-1)
-		took := int64(time.Since(began))
-		db.fileReadNanos.Add(took)
-		db.diskWaitNanos.Add(took)
-	}()
+	defer db.opts.OnDiskWait(-1)
+	if begun {
+		// Others begin their reads meanwhile. So many are in flight, with no thread or processor for each.
+		runtime.Gosched()
+		if filled, _ := readIfCached(f.Fd(), p, offset); filled {
+			return len(p), nil
+		}
+	}
+	defer func(blocked time.Time) { db.diskWaitNanos.Add(int64(time.Since(blocked))) }(time.Now())
 	return f.File.ReadAt(p, offset)
 }
 

@@ -21,8 +21,12 @@ const (
 	// maxWaitingSpans is about as many ranges as a node leads.
 	maxWaitingSpans = 4096
 
-	// warmRestFactor keeps warming to a quarter of a core, and of the time of one disk read.
-	warmRestFactor = 3
+	// warmRestFactor keeps warming to a quarter of a core, and of the time of one disk read. But on a busy
+	// machine most of its time is waits for a core, and the misses cost more. So it never rests
+	// below so many pages a second, which is about 60,000 rows, or a million keys without theirs.
+	warmRestFactor   = 3
+	leastFilledPages = 250
+	leastListedPages = 4000
 )
 
 // A warmer has the spans that wait for warmSpans. All are listed before any gets its rows. That takes
@@ -92,7 +96,7 @@ func (db *DB) warmSpans() {
 		case w := <-q.toList:
 			db.listSpan(w)
 		case w := <-q.toFill:
-			db.paced(w, func(rest ranges.Span) (string, bool) {
+			db.paced(w, leastFilledPages, func(rest ranges.Span) (string, bool) {
 				if !q.wants(w) || !db.mayWarm() {
 					return "", false
 				}
@@ -112,7 +116,7 @@ func (db *DB) listWaiting() {
 }
 
 func (db *DB) listSpan(w *warming) {
-	db.paced(w, func(rest ranges.Span) (string, bool) {
+	db.paced(w, leastListedPages, func(rest ranges.Span) (string, bool) {
 		if w.done == nil {
 			return db.coolStart(w.space, rest)
 		} else if !db.warmer.wants(w) || db.keys.Full() && !db.mayWarm() {
@@ -126,15 +130,15 @@ func (db *DB) listSpan(w *warming) {
 }
 
 // paced has step work through w's span, with rests. It calls between after each of those.
-func (db *DB) paced(w *warming, step func(rest ranges.Span) (next string, more bool), between func()) {
+func (db *DB) paced(w *warming, leastStepsPerS int, step func(rest ranges.Span) (next string, more bool), between func()) {
 	began, rest := time.Now(), ranges.Span{Start: w.start, End: w.end}
-	for more := true; more; {
+	for more, steps := true, 1; more; steps++ {
 		rest.Start, more = step(rest)
 		cores.Share()
 		if worked := time.Since(began); !more || worked > time.Millisecond {
-			db.sleep(warmRestFactor * worked)
+			db.sleep(min(warmRestFactor*worked, time.Duration(steps)*time.Second/time.Duration(leastStepsPerS)-worked))
 			between()
-			began = time.Now()
+			began, steps = time.Now(), 0
 		}
 	}
 }

@@ -139,8 +139,17 @@ type Index struct {
 // An entry repeats where its page starts, so that a search touches only the page that it finds.
 type entry struct {
 	space uint32
+	head  head // Of start, whose own bytes are another miss in the processor's cache.
 	start string
 	page  *Page
+}
+
+// A head is a key's first bytes, padded with zeros. Of two keys, the one with the lesser head is the lesser.
+type head [36]byte
+
+func headOf[K string | []byte](key K) (h head) {
+	copy(h[:], key)
+	return h
 }
 
 // New returns an index that takes at most about limit bytes.
@@ -148,9 +157,14 @@ func New(limit int64) *Index { return &Index{limit: limit} }
 
 // locate returns the position of the page that covers key, or else of the next page.
 func (x *Index) locate(space uint32, key []byte) (i int, covered bool) {
+	h := headOf(key)
 	i = sort.Search(len(x.pages), func(i int) bool {
 		e := &x.pages[i]
-		return e.space > space || (e.space == space && e.start > string(key))
+		if e.space != space {
+			return e.space > space
+		}
+		order := bytes.Compare(e.head[:], h[:])
+		return order > 0 || (order == 0 && e.start > string(key))
 	})
 	if i > 0 && x.pages[i-1].space == space && x.pages[i-1].page.Span.Contains(key) {
 		return i - 1, true
@@ -205,7 +219,7 @@ func (x *Index) Add(p *Page, tooLate *atomic.Bool) {
 	defer x.mu.Unlock()
 	if from, to := x.overlapping(p.Space, p.Span); tooLate == nil || !tooLate.Load() {
 		x.remove(from, to)
-		x.pages = slices.Insert(x.pages, from, entry{p.Space, p.Span.Start, p})
+		x.pages = slices.Insert(x.pages, from, entry{p.Space, headOf(p.Span.Start), p.Span.Start, p})
 		x.cost += p.cost()
 		x.shrink()
 	}
