@@ -167,3 +167,14 @@ We infer that the first node, which led every range, had its docket full, so tha
 
 ## The question for the seventh run
 A miss now takes one lookup and one read, leaders keep still near the limit, and links have states. **Does that hold with 45 GB?**
+
+## The seventh run: the weights ran away
+`8e253f8b` with 45 GB, on quiet machines: the floor's write p99 was 16 to 20 ms. For 20 s nodes took 1.5 cores, and writes about 12 ms. Then two were briefly behind, and lost all their leaders.
+Their heirs were now grossly late, beside peers that led nothing. That rule had no limit, as the second run's notes had said. Within two minutes nearly every old node had a lowered weight, some led 3,800 ranges, and the load no longer kept up.
+The run was stopped after 270 s, before its answers had been checked to the end.
+
+*Wrong guess:* that the sixth run had been a general overload. Calling it one had only been holding this rule back. With cheaper misses "most nodes have room" stayed true throughout, because the relieved ones had.
+Now one budget covers every cause, and a weight falls at once only among peers that are under 6 ms behind or not busy. A model with that feedback ran away by the old rules, and does not by the new.
+
+## The question for the eighth run
+**Does it hold with 45 GB once weights cannot run away?**

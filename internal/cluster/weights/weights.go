@@ -1,9 +1,8 @@
 // Package weights decides how much of its share of leaders each node should have, from how late its peers find it.
 //
 // No delay is slow in itself. A node is late only beside its peers, which cancels a stall that they share. Its weight
-// falls only while they have room: at once if it is a clear outlier, and otherwise slowly. Without room only a lasting backlog
-// lowers it, slowly: heirs with cold caches would be next. Unless they are grossly late,
-// one node in twenty has a lowered weight at most, or for a backlog one in ten. See journal/decisions/weights.md.
+// falls at once only if they have ample room, since heirs with cold caches would otherwise be next. Near the limit it falls by steps.
+// One node in twenty may lose weight for mild lateness, and among busy nodes all causes together take that of one in ten. See journal/decisions/weights.md.
 //
 // The package is pure, and a wrong weight costs time, never an answer. A new planner starts with none lowered.
 package weights
@@ -131,7 +130,7 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 	}
 	allowed := max(len(nodes)/20, 1)
 	kept := allowed // How many more nodes mild lateness may keep from getting their weight back.
-	// How much more weight backlogs may take. Each lengthens the queues of the nodes that get its leaders, and those would be next.
+	// How much more weight may be taken. Each fall lengthens the queues of the nodes that get its leaders, and those would be next.
 	spare := float64(max(len(nodes)/10, 2))
 	for _, n := range nodes {
 		if n.lost > 0 {
@@ -144,9 +143,13 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 			f.late, f.outlier, kept = kept > 0, f.outlier && kept > 0, kept-1
 		}
 		f.room = haveRoom(n.peers, fullDelay) && !w.Overloaded(now)
+		f.ample = f.room && haveRoom(n.peers, fullDelay/4)
+		f.spare = spare
+		if f.gross && haveRoom(n.peers, 0) { // Peers that are not even busy will not be next.
+			f.spare = 1
+		}
 		f.allowed = n.lost > 0 || allowed > 0
 		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath<<w.doublings))
-		f.relieved = f.backlogged && spare >= 1-n.lost
 		n.weigh(now, elapsed, f)
 		spare -= n.lost - was
 		switch {
@@ -223,9 +226,9 @@ type finding struct {
 	usual                time.Duration
 	late, outlier, gross bool
 	backlogged           bool
-	relieved             bool // It is backlogged, and few enough others have lost weight.
-	room                 bool // Its peers could take its leaders.
-	allowed              bool // Few enough other nodes have lost weight.
+	spare                float64 // How much weight it may lose.
+	room, ample          bool    // Its peers could take some of its leaders, or all at once.
+	allowed              bool    // Few enough other nodes have lost weight.
 }
 
 func (n *node) compare() (f finding) {
@@ -274,11 +277,12 @@ func (n *node) weigh(now clock.Time, elapsed time.Duration, f finding) {
 	if !f.outlier && !f.backlogged {
 		n.outlierSince = 0
 	}
+	grave := f.backlogged || f.gross && f.room
 	lasts := now.Sub(n.outlierSince) >= surelyLate
 	switch {
-	case f.room && (f.relieved || f.outlier && lasts):
+	case f.ample && (f.backlogged || f.outlier && lasts) && f.spare >= 1-n.lost:
 		n.lower(now, 1)
-	case (f.room && f.allowed && n.lateFor == longLate || f.relieved && lasts) && now.Sub(n.steppedAt) >= stepGap:
+	case (grave && lasts || f.room && f.allowed && n.lateFor == longLate) && f.spare >= min(step, 1-n.lost) && now.Sub(n.steppedAt) >= stepGap:
 		n.lower(now, step)
 	case n.lost > 0 && now.Sub(n.steppedAt) >= n.riseGap && now.Sub(n.lateAt) >= 2*stepGap:
 		n.lost, n.steppedAt, n.rising = n.lost-step, now, true

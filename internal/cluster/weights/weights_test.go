@@ -213,3 +213,31 @@ func TestNoiseThatGoesFromNodeToNodeSoonLowersNoWeight(t *testing.T) {
 		t.Errorf("%d weights fell in seven minutes", m.falls)
 	}
 }
+
+// Near their limit, nodes that lead over a fifth more than a plain share fall behind, and those that lead little look well.
+func TestReliefDoesNotRunAwayNearTheLimit(t *testing.T) {
+	const nodes = 12
+	m := newMesh(slices.Repeat([]float64{14}, nodes)...)
+	m.busy = 0.8
+	weights := m.run(tick)
+	for elapsed := time.Duration(0); elapsed < 2*time.Minute; elapsed += tick {
+		sum := 0.0
+		for _, weight := range weights {
+			sum += weight
+		}
+		if sum < nodes-2 {
+			t.Fatalf("after %v the weights are %v", elapsed, weights)
+		}
+		for i, weight := range weights {
+			share := weight * nodes / sum
+			m.queuesMs[i] = 4 + 10*share
+			if share > 1.15+0.02*float64(i) || i < 2 && elapsed < 3*time.Second {
+				m.queuesMs[i] = 150
+			}
+		}
+		weights = m.run(tick)
+	}
+	if slices.Min(weights) < 1 || m.falls > 2 {
+		t.Errorf("two short delays have made %d weights fall, and left them at %v", m.falls, weights)
+	}
+}
