@@ -25,6 +25,7 @@ This entry fixes where each new field goes before any is built. **It is an agree
 | `LogOnlyVoter` | Two kinds of message. Tag 3 of the descriptor was agreed, and [is not used](log-only-voter.md) | One invites a voter to skip. The other carries the tail of its log to a voter that has data, or [the end of a move](../bugs/followers-miss-the-end-of-a-move.md) from one follower to another | None lacks data |
 | `BackedLogs` | A record of the Raft log | Bit 1 of the byte that says "removed": [another voter has the data](log-only-voter.md#a-sender-that-has-restarted) | A sender that has restarted lets nobody skip |
 | `Transactions` | A request with a new op; kinds of entry from 32 | `Key` is the first key, which routes it, and `Value` is a section: the conditions, and then the writes, each encoded as an entry encodes one. So sessions, stamps, forwarding and retries see one ordinary write | Refused as unsupported |
+| `ReverseScans` | A request | The flag `Reverse` on a `Scan`, whose `Key` is then [its greatest key](reverse-scans.md) | It is refused |
 | `TypedValues` | The header of a stored value | The eight bytes after the marker are a deadline, which is never negative. If their top bit is set, one byte of type follows them. Type 0 is a string, and is never written | A string |
 
 `RangeLoops` was never needed: [the loops](several-loops.md) change no format.

@@ -36,6 +36,18 @@ So a Resolve that nobody waits for is kept for up to 25 ms, and all of a node's 
 
 Within one range a transaction costs 1.05 to 1.09 puts.
 
+## Locking in strides
+After a conflict an attempt locked one range at a time, at a commit each. Two callers' `MSET`s of 2,000 keys in 3,000 ranges then ran out of time, where 0.2.0 had served them.
+So it asks for several ranges at once, twice as many each time, up to a share of those that are left. At a lock it frees what lies above, and waits with one. Mean times of an `MSET` of uneven keys, from one run of each:
+
+| Most of a stride | 100 keys in 30 ranges, 8 callers | 100 in 3,000 | 2,000 in 3,000, 2 callers |
+|---|---|---|---|
+| One range | 111 ms | 375 ms | 2.2 s, and 59% got `TRYAGAIN` |
+| A 16th | 101 ms | 311 ms | 472 ms |
+| **A quarter** | 89 ms | 187 ms | 334 ms |
+
+The simulator's random transactions are too small for strides. 150 seeds passed with the share set to all.
+
 ## How it is checked
 `TestTransactions` adds a bank and lists to the simulator's random runs, with faults aimed at the moments "prepared" and "decided". Its stand-in for the router repeats requests, delays them by seconds, and asks stale parents.
 `chaos` runs the same workload. 22 scripts show the traps that the model listed, and catch 22 kept bugs.
