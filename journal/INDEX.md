@@ -5,6 +5,7 @@ Written by `go run ./tools/journal`.
 ## Decisions
 - [A lost zone is waited for, and a growth goes on beside it](decisions/a-lost-zone.md)
 - [A planner for a million ranges, and moves that follow the CPU](decisions/a-planner-for-a-million.md)
+- [A watch outlives its leader, by the log](decisions/a-watch-outlives-its-leader.md)
 - [Admission control: credits](decisions/admission.md)
 - [A backup is one instant](decisions/backup-of-one-instant.md)
 - [Backup and restore](decisions/backup.md)
@@ -92,6 +93,7 @@ Written by `go run ./tools/journal`.
 - [Which range moves first](decisions/relief-first.md)
 - [Repair that finishes, and moves that give way](decisions/repair.md)
 - [Restarts that are not felt](decisions/restarts.md)
+- [A page in reverse names the greatest key that its span could hold](decisions/reverse-scans.md)
 - [A node that works in rounds](decisions/rounds.md)
 - [Salvage and the scrub, apart from the engine](decisions/salvage-apart.md)
 - [MULTI and Lua, on one kind of transaction](decisions/scripts.md)
@@ -126,6 +128,7 @@ Written by `go run ./tools/journal`.
 
 ## Measurements
 - [The other runs, once nodes work in rounds](measurements/after-rounds.md)
+- [What atomicity costs](measurements/atomicity.md)
 - [The baseline](measurements/baseline.md)
 - [18 TB on 80 nodes, and 1,000 nodes](measurements/beyond.md)
 - [The size of the code, before and after clearing the ground](measurements/clearing-the-ground.md)
@@ -311,6 +314,7 @@ Written by `go run ./tools/journal`.
 - [A stranger's hoarded handshakes stop a node](bugs/hoarded-handshakes.md)
 - [After crashes of nodes, an idle Go client could miss the replacement of all nodes](bugs/idle-client-misses-new-nodes.md)
 - [Idle Go clients beyond the nodes' limits evicted other connections without end](bugs/idle-clients-evict-each-other.md)
+- [An idle Redis connection kept its last command in memory](bugs/idle-connection-keeps-its-command.md)
 - [An idle range could keep a session for a whole retention after it was due](bugs/idle-range-keeps-a-session-twice-over.md)
 - [A repeated `init` can found a second cluster](bugs/init-founds-a-second-cluster.md)
 - [An `init` that the first node never heard of allowed a second](bugs/init-is-unknown-to-the-first-node.md)
@@ -516,6 +520,7 @@ Written by `go run ./tools/journal`.
 - [Unfinished TLS messages take a node past its memory](bugs/unfinished-tls-messages.md)
 - [A store that was set aside did not count as damage, if its identity could not be read](bugs/unidentified-store-is-no-damage.md)
 - [Copies of a directory that never joined wait for ever](bugs/unjoined-clones-wait.md)
+- [A node that had just started took its cluster for one of 0.2.0](bugs/unknown-version-taken-for-old.md)
 - [One failed read at a start ended the warning of lost writes](bugs/unread-fork-is-forgotten.md)
 - [A flood of large Redis gets had other clients' small commands refused](bugs/unread-gets-take-the-redis-credit.md)
 - [A bad sector in one payload costs the store if it cannot be written again](bugs/unwritable-payload-costs-the-store.md)
