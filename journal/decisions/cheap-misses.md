@@ -48,6 +48,18 @@ On the VMs, threads waited 12.8 s in each second for a core, and the loops synce
 A read now first asks the page cache alone (`RWF_NOWAIT`, on Linux). Only one that fails there counts as a wait for the disk. Clients' reads have a worker for every two cores, and one more for each read that is at the disk.
 *A wrong turn:* those few workers at first still yielded after each job. On full cores they then did so little that 169,000 requests failed, in a run in which the old build refused some and failed none.
 
+## What the VMs showed
+Leaders did not stay put in any of these runs, so none is a fair measure. Each is the old nodes' profile before a growth, with the reference case's data.
+
+| Build | Misses, of all CPU | What we learned |
+|---|---|---|
+| `a6d7991e` | 49% | |
+| `dfc594d7`, with 1, 2, 5 and half of 4 | 37% | Nodes led from none to 3,250 ranges, and were warmed only once |
+| `8e253f8b`, with all | 27% | Two faults of ours, below |
+
+- **Too few files were kept open.** A quarter of the budget was 2,500, and we infer from the open descriptors and the profile that a node had more files of values. The others' misses took Pebble's whole path. It is half of the budget.
+- **Warming took its waits for a core for work,** and rested three times as long. It got 0.065 cores, and hardly began on the rows. It has a least pace.
+
 ## What was not built
 | Option | Why not |
 |---|---|

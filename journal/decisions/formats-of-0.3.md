@@ -17,6 +17,7 @@ This entry fixes where each new field goes before any is built. **It is an agree
 |---|---|---|---|
 | `LogSectors` | The Raft log, format 3, from a new segment on | Each sector of 512 bytes ends with a stamp of 16, and the sync of a frame also writes a page of parity. New files are filled with stamped sectors. [Where that departs from the agreement](one-sync.md) | Format 2, with two syncs |
 | `VouchedReads` | Frames from a client; the heartbeat, as kind 64; the forward, as kind 65 | A frame begins with its sender's machine and clock. A heartbeat adds the last one heard and its machine, and a forward its sender's clock. [Why](vouched-reads.md) | A follower confirms the read |
+| `LentClocks` | An item between two nodes | No body, answered by [the machine and a reading of its clock](redis-hop.md) | A follower confirms the read |
 | `ClosedRanges` | A request, an entry and a range's records | The op `SetGate`, the flag `ForRestore` and the record `a`. See [serving-only-when-whole.md](serving-only-when-whole.md) | A restore is refused |
 | `LinkCounts` | The heartbeat, as kind 64 | [A count of messages](behind-or-stuck.md) | Only answers to probes show progress |
 | `LinkCredit` | The probe, as kind 66 | Whether it follows bulk, and in an answer the bytes that may follow it. [Why](followers-grant-credit.md) | The sender's own window |

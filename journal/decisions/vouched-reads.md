@@ -59,7 +59,7 @@ The check itself, in `BenchmarkGet` on one range, took 77, 101 and 107 ns agains
 
 **The Redis port pays.** Its clients bring no clock, so a node confirms each read of a key that it leads itself: one in three here, and one in N with N nodes. That cost 6 to 14% more CPU. The median rose 2.3 to 9 times,
 on cores that the Redis runs nearly filled, so part of that is queueing. We have not measured it on separate machines, where such a read waits for one or two round trips and the port's other reads for one.
-A confirmed read passes through the loop twice, and through the pool of readers even if its value is in memory. Answering it from memory on the loop is the obvious saving, and was not tried.
+A confirmed read passes through the loop twice, and through the pool of readers even if its value is in memory. Answering it from memory on the loop is the obvious saving, and was not tried. [A peer's clock](redis-hop.md) has since taken the place of those confirmations.
 
 ## What we got wrong, or found on the way
 - **We meant forwarded requests to be confirmed always,** since they are rare. But the retry of a write that has applied is answered like a read, and in an overload those are forwarded in numbers.

@@ -139,3 +139,28 @@ func TestAListedKeyIsReadWithoutItsTable(t *testing.T) {
 		return after.FileReads == before.FileReads+1 && after.CacheHits+after.CacheMisses == before.CacheHits+before.CacheMisses
 	})
 }
+
+func TestAScanKeepsItsValuesThroughARewriteOfTheirFile(t *testing.T) {
+	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem(), RowCacheBytes: 1 << 20})
+	Must(t, err)
+	defer db.Close()
+	valueOf := func(key string) string { return strings.Repeat(key, 100) }
+	Write(db, engine.Home{Space: 1}, "a=first")
+	for i := range separatedKeys {
+		key := fmt.Sprintf("k%02d", i)
+		Write(db, engine.Home{Space: 1}, key+"="+valueOf(key))
+	}
+	Must(t, db.FlushNow())
+	seen := 0
+	Must(t, db.Scan(1, Everything, func(key, value []byte) bool {
+		if seen == 0 {
+			Must(t, thin(db))
+			Eventually(t, "the rewrite", func() bool { return db.DeadValueBytes() == 0 })
+		} else {
+			Expect(t, string(key), string(value), valueOf(string(key)))
+		}
+		seen++
+		return true
+	}))
+	Expect(t, "pairs", seen, 1+separatedKeys)
+}
