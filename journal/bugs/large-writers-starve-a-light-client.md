@@ -1,7 +1,5 @@
 # Writers of large values starved a client with small ones
 
-Status: open.
-
 **How it showed.** Beside 100 clients that wrote values of 1 MiB, an independent check's light client got no write into some range for all 13 s of the overload.
 
 **Cause.** A call may be sent with any credit at all. So each large writer had fifty times its share in flight, while the light client was held to the share itself, which was one write.
@@ -25,8 +23,13 @@ With 300 large writers, a few to 200 writes ran into their deadline of 10 s and 
 **Third fix.** [The ledger](../decisions/ledger.md) has a large write book its room before it is sent, so nodes read no value that they will refuse. Large writes have credit of their own, and the first fix is deleted.
 Go clients of 0.2.0 cannot book, so hundreds of those can still do this.
 
+**Fourth fix.** A run with a gap of 5.3 s showed that the light client itself refused its writes, for all eight ranges of one node. The pool for small writes was divided among all connections that were heard, over a thousand, although only one sent any.
+So it had credit for one write at a time, which took up to a second, and the newest call always got that. A pool is now divided only among the connections that use it.
+In 13 runs, on cores that other work kept at two to eight runnable threads each, the longest gaps were 1.1 to 4.3 s, with a median of 1.6. All passed. Of four runs just before the fix, two had failed.
+What remains is the time that a small write shares with large ones in its node's loop and storage. The run with 4.3 s was not traced.
+
 **Test.** `TestACrowdedHeapBorrowsOnlyWhatIsUnused`, and `overload-large-values` of `tools/check`.
-`TestLargeWritersLeaveEveryRangeToALightClient` is expected to fail at times. **We closed this bug too soon:** after the third fix the test passed several times, and then left a gap of 5.8 s in a full run of CI, where 5 are allowed. That was not traced. Before the third fix, on four cores, its 800 writers left gaps of 8 to 9 s in three runs of three; 300 left 2.0 and 4.4 s, and 100 at most 2.7 s.
+`TestLargeWritersAreNoRivalsForTheCreditOfSmallWrites` and `TestLargeWritersLeaveEveryRangeToALightClient`. **We once closed this bug too soon:** after the third fix the test passed several times, and then left a gap of 5.8 s in a full run of CI, where 5 are allowed. Before the third fix, on four cores, its 800 writers left gaps of 8 to 9 s in three runs of three; 300 left 2.0 and 4.4 s, and 100 at most 2.7 s.
 
 **Independent test** of the second fix, in turns with a build without it, on four busy cores. The gaps were 3.6, 3.8, 4.2, 6.4 and 8.1 s with it, and 6.3 to 8.6 s in five runs without. Nodes of 512 MiB held up to 352 MiB, against 274.
 But at 256 MiB, with 192 large writers in pulses while others filled the caches, [one node once reached 327 MiB](starved-small-node-passes-its-memory.md). So the tester made the loan stop at three quarters of `--memory`, where it had stopped at seven eighths.
