@@ -13,4 +13,7 @@ It was not traced, so whether the loan was to blame is not known. The loan now s
 
 **What was tried.** Smaller caches, and reserving room in turn. Not yet tried: reading no large request while the heap is over its limit.
 
+**Since [large writes book their room](../decisions/ledger.md),** the test has been run four times with all nodes and clients on one crowded core. No node passed 106 MiB. But those runs served only 0 to 31 puts in their 10 s, so they put little pressure on the heap.
+Redis clients and Go clients of 0.2.0 cannot book, and were not tried.
+
 **Test.** None shows it every time. That test does now and then, beside other work.
