@@ -171,7 +171,6 @@ Written by `go run ./tools/journal`.
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
-- [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
@@ -333,6 +332,7 @@ Written by `go run ./tools/journal`.
 - [Keys that `recover` left unavailable were shown nowhere](bugs/keys-without-a-range-are-not-shown.md)
 - [A report that was too large for its link was sent again for ever](bugs/large-report-is-sent-for-ever.md)
 - [A hundred writers of large values get nothing served, and exhaust a small node](bugs/large-values-collapse.md)
+- [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
 - [Large writes outran a follower, and small ones ended as `UNKNOWN` behind them](bugs/large-writes-outrun-a-follower.md)
 - [One bad byte after a power cut loses a confirmed write](bugs/last-batch-rots.md)
 - [The simulator took a late answer for a late write](bugs/late-answer-passes-for-a-late-write.md)
