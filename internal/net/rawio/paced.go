@@ -41,3 +41,34 @@ func (p *Pacer) room(now time.Time, undelivered int, trip time.Duration) int {
 	p.window = max(p.window, leastWindow)
 	return max(int(p.window)-undelivered, 0)
 }
+
+// A PacedWriter does as much for a Conn, and blocks meanwhile. It is not safe for concurrent use.
+type PacedWriter struct {
+	Conn  *Conn
+	pacer Pacer
+}
+
+// Write leaves a long path to TCP, since a queue adds little there, and also one that takes nothing.
+func (w *PacedWriter) Write(b []byte) (written int, err error) {
+	p, movedAt := &w.pacer, time.Now()
+	for written < len(b) && err == nil {
+		now, n := time.Now(), len(b)-written
+		_ = w.Conn.raw.Control(func(fd uintptr) { // If that fails, so does the write.
+			undelivered, trip, known := pathOf(int(fd))
+			if undelivered == 0 && written == 0 {
+				p.flushedAt = time.Time{}
+			}
+			if known && trip < pacedQueue && now.Sub(movedAt) < 10*pacedQueue {
+				n = min(n, p.room(now, undelivered, trip))
+			}
+			p.undelivered, p.flushedAt = undelivered+n, now
+		})
+		if n == 0 {
+			time.Sleep(pacedQueue / 8)
+			continue
+		}
+		n, err = w.Conn.Write(b[written : written+n])
+		written, movedAt = written+n, now
+	}
+	return written, err
+}
