@@ -5,8 +5,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/fitness"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
@@ -90,7 +92,11 @@ func (r *Replica) driveFollowers() {
 		case f.ID == l.transfer.Successor() || f.ID == r.State.Desc.Move.Target:
 			timeout = urgentAfter
 		}
-		timeout = max(timeout, f.Peer.Delay(r.env.Now())) // Thousands of ranges that asked again would be most of its queue.
+		// Thousands of ranges that asked again would be most of a long queue. But each must ask before its excuse ends with that queue.
+		if delay := f.Peer.Delay(r.env.Now()); delay > 0 && f.Peer.State() != health.Up {
+			timeout = max(timeout, min(delay, fitness.IgnoredAfter/2))
+			r.due(r.env.Now().Add(fitness.IgnoredAfter / 4))
+		}
 		if r.due(f.Since.Add(timeout)) {
 			r.sendRaftHeartbeat(f)
 			r.due(f.Since.Add(timeout))
