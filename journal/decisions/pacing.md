@@ -125,3 +125,27 @@ The last figure shows how much the other work mattered.
 Write p99 was 6.1 ms before and 9.0 during: 9 to 16 in the seconds of trying, and 5 to 7 once settled. So trying is what costs, and the share was lowered and the rest doubled.
 
 **`grow`** was even after 67 s, in one run on a VM that other work kept busy. Write p99 was 11.6 ms before and 23.9 during, which misses its limit. What a small snapshot costs its receiver, four syncs among it, has hardly changed.
+
+## Nodes that are short of CPU
+Two runs on [cloud machines of 4 cores](../measurements/quarter.md) asked for opposite things. In one, each old node went on losing 25 replicas a second while it tipped over. In another, which was overloaded from its start, a new node got only 20 MB/s.
+
+**The signal** is the lateness of the worst voter among the ranges that a node is offered for balance. The receiver probes them all anyway, so no message changes. In eleven of the planner's events on such machines, the usual node was 5 to 25 ms late, and mostly under 10.
+The node that was called slow was 11 to 247 ms late.
+
+| Lateness | Pace |
+|---|---|
+| Up to 6 ms | 38 empty snapshots a second, and 4 more for each core. It was 13 for each core, but a snapshot's syncs are not divided among cores |
+| Up to 25 ms | Down to 38 |
+| Up to 100 ms | All of it is divided, down to a quarter |
+| Over 50 ms for 10 s, or the node's own lag is | Back at 38, and streams stop yielding their core |
+
+| Not chosen | Why |
+|---|---|
+| Have a leader refuse moves while it lags | A second pace beside the first, and one that stops in a lasting overload |
+| Send the lateness with the offer | It would be old by the time that the offer leaves the receiver's queue |
+| Stay at a quarter for as long as a voter is late | That was the first version, `2775a55a`. By arithmetic it gives the overloaded cluster 15 MB/s |
+
+The 20 MB/s had two likely causes. A sender's budget fell to 10 to 20 MB/s for "a queue at the disk", because a loop that lags is late to see a sync end. The lag is now subtracted.
+And each stream moved a chunk in about 25 ms, since it yielded after each to a dozen threads that waited for the cores. In the next run, with cheaper reads too, a new node got about 55 MB/s.
+
+**A link that was full is tried again after 30 s, then 60, 120 and 240.** In the tests' model that keeps a queue on it for under 1% of twenty minutes. Capped machines were not run again.

@@ -10,7 +10,7 @@
 //
 //   - Write never waits for the disk, and later reads see the batch at once.
 //   - A crash keeps a prefix of the batches, each of them whole, that reaches at least to Durable.
-//   - A snapshot that a Stage has committed is durable. One that it has not leaves nothing.
+//   - A snapshot that a Stage has committed is durable. One that it has not prepared leaves nothing.
 //   - Damage that a read or the scrub finds stops the DB, instead of giving a wrong answer.
 //
 // # What callers must do
@@ -26,7 +26,7 @@
 //	write.go, overlay.go  the write-behind queue in front of Pebble
 //	journal.go            the batching of changes to records
 //	read.go, cached.go    reads, and the caches that serve them
-//	view.go, stage.go     the reading of a snapshot, and its ingestion
+//	view.go, stage*.go    the reading of a snapshot, and its ingestion
 //	spread.go             the rate limit on flushes and compactions
 //	reclaimer.go          compactions that free disk space
 //	keys.go               the layout of Pebble's keys

@@ -119,12 +119,12 @@ type View interface {
 }
 
 // A Stage receives a snapshot, in bounded memory. Its methods wait for the disk.
-// It ends with Commit or Abort; a crash before that leaves nothing behind.
+// It ends with Commit or Abort; a crash before Prepare leaves nothing behind.
 type Stage interface {
 	// Add takes the next pair. Keys must ascend.
 	Add(key, value []byte) error
 	// Prepare takes the records ahead of Commit, which is then given none, and does the work that is this
-	// stage's alone. Prepared stages that commit at the same time share the rest.
+	// stage's alone. Prepared stages share the rest. So the Commit of one may make others durable too, and its Abort may fail them.
 	Prepare(records []Record) error
 	// Commit makes the pairs and records durable and visible, all or nothing.
 	// No two records may share a name. If it fails, the stage is aborted.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 )
@@ -112,4 +113,45 @@ func TestNoManifestEditFollowsAFailedRead(t *testing.T) {
 	Expect(t, "the read fails, and not as damage", errors.Is(err, syscall.ENOMEM) && !engine.IsDamaged(err), true)
 	_ = db.CompactNow() // It reads no blob file.
 	Expect(t, "edits", edits.Load(), 0)
+}
+
+func TestSmallSnapshotsThatFollowEachOtherShareATable(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	db, err := engine.Open("db", engine.Options{FS: fs})
+	Must(t, err)
+	defer db.Close()
+	var stages []engine.Stage
+	for id := range ranges.RangeID(7) {
+		stages = append(stages, db.Stage(id))
+		Must(t, stages[id].Add([]byte("k"), fmt.Append(nil, uint64(id))))
+	}
+	prepare := func(ids ...int) {
+		for _, id := range ids {
+			Must(t, stages[id].Prepare([]engine.Record{{Name: []byte("r")}}))
+		}
+	}
+	homes := map[int]engine.Home{}
+	commit := func(ids ...int) {
+		for _, id := range ids {
+			homes[id], err = stages[id].Commit(nil)
+			Must(t, err)
+		}
+	}
+	prepare(0, 1, 2, 4) // The one between is still on its way.
+	commit(1, 0, 2, 4)
+	Expect(t, "tables", db.IngestedAtTheBottom(), 2)
+	prepare(3, 5, 6)
+	commit(3)
+	stages[5].Abort()
+	_, err = stages[6].Commit(nil)
+	Expect(t, "it fails with the one that it shares a table with", err != nil, true)
+	Expect(t, "tables in the end", db.IngestedAtTheBottom(), 3)
+
+	crashed, err := engine.Open("db", engine.Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})})
+	Must(t, err)
+	defer crashed.Close()
+	for id, home := range homes {
+		Expect(t, "after a crash", Scan(t, crashed, home.Space, Everything), fmt.Sprint("k=", id))
+	}
+	Expect(t, "aborted", Scan(t, crashed, homes[4].Space+1, Everything)+Scan(t, crashed, homes[4].Space+2, Everything), "")
 }

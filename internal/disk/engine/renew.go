@@ -69,17 +69,11 @@ func (db *DB) compactAfter(first string) error {
 	key := end[:len(end)-1]
 
 	// Unlike a write, an ingestion needs no flush. No other stage has space 0.
-	s := &stage{db: db}
-	defer s.Abort()
-	if err := s.startTable(0); err != nil {
+	t := &stagedTables{db: db}
+	if err := t.start(db.tableOptions.BlockSize); err != nil {
 		return err
 	}
-	s.err = s.table.Delete(key)
-	s.finishTable()
-	if s.err != nil {
-		return s.err
-	}
-	if err := db.ingest(s.paths); err != nil {
+	if err := t.end(t.table.Delete(key)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())

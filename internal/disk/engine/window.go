@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
@@ -46,6 +47,30 @@ type window struct {
 // A windowPair says where in a window's bytes a pair's key and value begin, and where the value ends.
 type windowPair struct{ key, value, end int }
 
+func (w *window) emptied() *window {
+	w.bytes, w.pairs = w.bytes[:0], w.pairs[:0]
+	return w
+}
+
+func (w *window) add(key, value []byte) {
+	at := len(w.bytes)
+	w.bytes = append(append(w.bytes, key...), value...)
+	w.pairs = append(w.pairs, windowPair{at, at + len(key), len(w.bytes)})
+}
+
+func (w *window) size() int64 {
+	return int64(len(w.bytes) + len(w.pairs)*int(unsafe.Sizeof(windowPair{})))
+}
+
+// typicalValueBytes returns the length of the middle value.
+func (w *window) typicalValueBytes() int {
+	if len(w.pairs) == 0 {
+		return 0
+	}
+	p := w.pairs[(len(w.pairs)-1)/2]
+	return p.end - p.value
+}
+
 // A valueFile is a file of values, and what a window lacks of it.
 type valueFile struct {
 	path   string
@@ -62,7 +87,7 @@ func (v *view) load(w *window, bounds *pebble.IterOptions) (next []byte, err err
 	if err != nil {
 		return nil, err
 	}
-	w.bytes, w.pairs = w.bytes[:0], w.pairs[:0]
+	w.emptied()
 	limit := shortWindowBytes
 	for it.First(); it.Valid() && len(w.bytes) < limit; it.Next() {
 		p, complete, err := v.gather(w, it)
