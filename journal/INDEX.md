@@ -107,6 +107,7 @@ Written by `go run ./tools/journal`.
 - [Simulating the control plane, and a script for every kept bug](decisions/simulating-the-control-plane.md)
 - [The simulator](decisions/simulator.md)
 - [A slow node stops mattering](decisions/slow-nodes.md)
+- [What a small move costs](decisions/small-moves.md)
 - [Who sends a move's snapshot](decisions/snapshot-senders.md)
 - [Spaces, and writing behind](decisions/spaces.md)
 - [Splitting the replica by its state](decisions/splitting-the-replica.md)
