@@ -178,3 +178,13 @@ Now one budget covers every cause, and a weight falls at once only among peers t
 
 ## The question for the eighth run
 **Does it hold with 45 GB once weights cannot run away?**
+
+## The eighth run: it holds until the join
+`6dc07b53` with 45 GB. (A first start on these machines had the wrong build, and was stopped during its preload.) The floor's write p99 was 30, 31, 41 and 318 ms. Hosts took 2.2 cores from one node, and 0.7 to 1.7 from two more.
+Two nodes lost their weight. The other ten led 1,830 ranges each, warmed their caches in 100 s, and then took 1.4 cores. One load machine's write p99 was mostly 40 to 90 ms.
+
+From the join on, weights fell in turn again, and p99 was 70 to 440 ms. The budget had an exception for peers that are "not even busy". Near their limit, loops are often busy for under three quarters of the time, so it applied.
+**How busy the loops are says nothing about room.** Both the exception and "at once" now go by the peers' delay alone. The run was stopped 100 s into the growth.
+
+## The question for the ninth run
+**Does it hold through the join without that exception?**

@@ -143,9 +143,9 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 			f.late, f.outlier, kept = kept > 0, f.outlier && kept > 0, kept-1
 		}
 		f.room = haveRoom(n.peers, fullDelay) && !w.Overloaded(now)
-		f.ample = f.room && haveRoom(n.peers, fullDelay/4)
+		f.ample = f.room && f.usual <= fullDelay/4
 		f.spare = spare
-		if f.gross && haveRoom(n.peers, 0) { // Peers that are not even busy will not be next.
+		if f.gross && f.latest <= margin { // Peers that have no queue at all will not be next.
 			f.spare = 1
 		}
 		f.allowed = n.lost > 0 || allowed > 0
@@ -223,7 +223,7 @@ func haveRoom(nodes []*node, delay time.Duration) bool {
 
 // A finding is how a node compares with its peers at one moment.
 type finding struct {
-	usual                time.Duration
+	usual, latest        time.Duration // Of its peers. The latter is only of those with a whole weight.
 	late, outlier, gross bool
 	backlogged           bool
 	spare                float64 // How much weight it may lose.
@@ -239,7 +239,6 @@ func (n *node) compare() (f finding) {
 	slices.SortFunc(peers, func(a, b *node) int { return cmp.Compare(a.delay, b.delay) })
 	// The median goes by replicas, so that nodes which have just joined, and have nothing to do, do not set the standard.
 	var all, below int
-	var latest time.Duration
 	for _, p := range peers {
 		all += p.Replicas
 	}
@@ -248,12 +247,12 @@ func (n *node) compare() (f finding) {
 			f.usual = p.delay
 		}
 		if p.lost == 0 {
-			latest = p.delay
+			f.latest = p.delay
 		}
 		below += p.Replicas
 	}
 	f.late = f.usual > 0 && n.delay > max(lateFactor*f.usual, f.usual+margin)
-	f.outlier = f.late && float64(n.delay) > clearFactor*float64(latest)
+	f.outlier = f.late && float64(n.delay) > clearFactor*float64(f.latest)
 	f.gross = f.late && n.delay > grossFactor*max(f.usual, margin/2)
 	return f
 }
@@ -278,11 +277,15 @@ func (n *node) weigh(now clock.Time, elapsed time.Duration, f finding) {
 		n.outlierSince = 0
 	}
 	grave := f.backlogged || f.gross && f.room
+	gap := stepGap
+	if grave && f.room {
+		gap = surelyLate
+	}
 	lasts := now.Sub(n.outlierSince) >= surelyLate
 	switch {
 	case f.ample && (f.backlogged || f.outlier && lasts) && f.spare >= 1-n.lost:
 		n.lower(now, 1)
-	case (grave && lasts || f.room && f.allowed && n.lateFor == longLate) && f.spare >= min(step, 1-n.lost) && now.Sub(n.steppedAt) >= stepGap:
+	case (grave && lasts || f.room && f.allowed && n.lateFor == longLate) && f.spare >= min(step, 1-n.lost) && now.Sub(n.steppedAt) >= gap:
 		n.lower(now, step)
 	case n.lost > 0 && now.Sub(n.steppedAt) >= n.riseGap && now.Sub(n.lateAt) >= 2*stepGap:
 		n.lost, n.steppedAt, n.rising = n.lost-step, now, true

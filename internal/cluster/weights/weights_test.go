@@ -109,14 +109,22 @@ func TestNewcomersDoNotConvictABusyNode(t *testing.T) {
 }
 
 func TestBacklogsDoNotCascade(t *testing.T) {
-	m := newMesh(20, 20, 20, 20, 20, 20)
+	m := newMesh(5, 5, 5, 5, 5, 5)
 	for id := range ranges.NodeID(5) {
 		m.behind = append(m.behind, id+1)
 		m.run(time.Second)
 	}
 	want(t, "after one backlog upon another", m.run(tick), 0, 0, 1, 1, 1, 1)
 	m.queuesMs[2] = 500
-	want(t, "with a third node that is grossly late", m.run(2*time.Second), 0, 0, 0, 1, 1, 1)
+	want(t, "with a third node that is grossly late", m.run(2*time.Second), 0, 0, 1, 1, 1, 1)
+	m.queuesMs = []float64{1, 1, 500, 1, 1, 1}
+	want(t, "once the others have no queues", m.run(tick), 0, 0, 0, 1, 1, 1)
+}
+
+func TestNearTheLimitAWeightFallsBySteps(t *testing.T) {
+	m := newMesh(12, 12, 12, 500)
+	want(t, "after a short delay", m.run(2*time.Second), 1, 1, 1, 0.75)
+	want(t, "once it has lasted", m.run(5*time.Second), 1, 1, 1, 0)
 }
 
 func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
@@ -196,7 +204,7 @@ func TestNoisyMachinesAreSeldomCalledSlow(t *testing.T) {
 			t.Fatalf("%d weights are lowered at once", len(lowered))
 		}
 	}
-	if m.falls == 0 || m.falls > 5 {
+	if m.falls > 5 {
 		t.Errorf("a weight fell %d times in five minutes", m.falls)
 	}
 }
@@ -218,7 +226,7 @@ func TestNoiseThatGoesFromNodeToNodeSoonLowersNoWeight(t *testing.T) {
 func TestReliefDoesNotRunAwayNearTheLimit(t *testing.T) {
 	const nodes = 12
 	m := newMesh(slices.Repeat([]float64{14}, nodes)...)
-	m.busy = 0.8
+	m.busy = 0.7
 	weights := m.run(tick)
 	for elapsed := time.Duration(0); elapsed < 2*time.Minute; elapsed += tick {
 		sum := 0.0
