@@ -86,7 +86,7 @@ func (o *Operator) Split(ctx context.Context, given []api.Key) (api.SplitResult,
 
 // dividers returns the keys that divide the ranges between all keys into the
 // given number of equal groups. Those for a multiple of that number include them.
-func dividers(keys []string, groups int) (picked []string) {
+func dividers[K ~string](keys []K, groups int) (picked []K) {
 	all := len(keys) + 1
 	groups = min(groups, all)
 	for i := 1; i < groups; i++ {
@@ -202,6 +202,7 @@ func (s *splitter) sendPaced(ctx context.Context, leader ranges.NodeID, splits [
 	for most, rest := keysPerCall/8, time.Duration(0); len(splits) > 0 && clock.Sleep(ctx, rest); {
 		n, size, began := 0, 0, time.Now()
 		for ; n < len(splits) && size < most; n++ {
+			splits[n].Keys = dividers(splits[n].Keys, max(most, bulkKeys)+1) // The next round has the rest.
 			size += len(splits[n].Keys)
 		}
 		if !s.send(ctx, leader, splits[:n]) {

@@ -12,7 +12,7 @@ const (
 	pollInterval = 25 * time.Millisecond
 
 	// sliceTime is how long this package holds the store's loop at a stretch.
-	// Every write on the node waits behind it.
+	// Every write on the node waits behind it. See sliceAfter.
 	sliceTime = 100 * time.Microsecond
 )
 
@@ -50,12 +50,14 @@ func (a *Agent) onLoop(ctx context.Context, f func(*store.Store)) error {
 // loop does its other work.
 func (a *Agent) eachOnLoop(ctx context.Context, n int, f func(s *store.Store, i int)) error {
 	const perClockReading = 8
+	ended := time.Now()
 	for i := 0; i < n; {
 		err := a.onLoop(ctx, func(s *store.Store) {
+			defer func() { ended = time.Now() }()
 			for began := time.Now(); i < n; {
 				f(s, i)
 				i++
-				if i%perClockReading == 0 && time.Since(began) > sliceTime {
+				if i%perClockReading == 0 && time.Since(began) > sliceAfter(began.Sub(ended)) {
 					return
 				}
 			}
@@ -66,3 +68,7 @@ func (a *Agent) eachOnLoop(ctx context.Context, n int, f func(s *store.Store, i 
 	}
 	return nil
 }
+
+// sliceAfter returns the length of a slice that begins so long after the last. On a node that is behind, each waits for a
+// long round and for a core. With slices of one length, a survey would then take so long that the node passed for silent.
+func sliceAfter(gap time.Duration) time.Duration { return min(max(gap/8, sliceTime), 100*sliceTime) }
