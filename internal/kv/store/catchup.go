@@ -8,11 +8,19 @@ import (
 )
 
 // This file tells a node when it can be counted on after its start, and when it can be spared before its stop.
-// Each look visits all replicas.
 
 // A CatchUp follows a store that has just started, until each of its replicas has once had all that its leader had committed.
 // The zero value is ready for use.
-type CatchUp struct{ done map[ranges.RangeID]bool }
+type CatchUp struct {
+	listed  map[ranges.RangeID]bool
+	behind  []arrear // The one that was looked at longest ago comes first.
+	applied ranges.Index
+}
+
+type arrear struct {
+	id      ranges.RangeID
+	applied ranges.Index
+}
 
 // Arrears are what a store has yet to catch up on.
 type Arrears struct {
@@ -21,20 +29,32 @@ type Arrears struct {
 }
 
 // Look returns the store's arrears. A leftover stands for the ranges that split off while the node was away.
+// It visits only a stretch of the replicas that are still behind.
 func (c *CatchUp) Look(s *Store) Arrears {
-	if c.done == nil {
-		c.done = map[ranges.RangeID]bool{}
-	}
-	a := Arrears{Ranges: len(s.waiting.byRange) + len(s.leftovers.all)}
-	for id, r := range s.replicas {
-		if c.done[id] || !r.Behind() {
-			c.done[id] = true
-			continue
+	c.review(s)
+	if len(c.behind) == 0 {
+		if c.listed == nil {
+			c.listed = make(map[ranges.RangeID]bool, len(s.replicas))
 		}
-		a.Ranges++
-		a.Applied += r.Applied()
+		for id := range s.replicas {
+			if !c.listed[id] {
+				c.listed[id], c.behind = true, append(c.behind, arrear{id: id})
+			}
+		}
+		c.review(s)
 	}
-	return a
+	return Arrears{Ranges: len(c.behind) + len(s.waiting.byRange) + len(s.leftovers.all), Applied: c.applied}
+}
+
+func (c *CatchUp) review(s *Store) {
+	for left, kept := len(c.behind), 0; left > 0 && kept < walkedPerAdvance*s.advancesPerTurn; left-- {
+		a := c.behind[0]
+		c.behind, c.applied = c.behind[1:], c.applied-a.applied
+		if r := s.replicas[a.id]; r != nil && r.Behind() {
+			c.behind, c.applied = append(c.behind, arrear{a.id, r.Applied()}), c.applied+r.Applied()
+			kept++
+		}
+	}
 }
 
 // A Leave follows a store that is to stop. For each range it has the last entry that had committed by then.

@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
 // crowded opens a store that has the system range, and so many others.
 func crowded(t *testing.T, count int) (*lone, *Store) {
 	l := newLone(t)
+	l.Engine = memengine.New()
 	var keys []string
 	for i := 1; i < count; i++ {
 		keys = append(keys, fmt.Sprintf("%05d", i))
@@ -71,5 +74,23 @@ func TestTheSystemRangeWaitsBehindNoOther(t *testing.T) {
 		if id != ranges.SystemRange && s.shardOf(id) == s.shardOf(ranges.SystemRange) {
 			t.Fatalf("it shares a turn's budget with %v", id)
 		}
+	}
+}
+
+func TestALookAtArrearsVisitsAStretchAndCountsAll(t *testing.T) {
+	const count = 600
+	l, s := crowded(t, count)
+	var c CatchUp
+	if a := c.Look(s); a.Ranges != count+1 || a.Applied != walkedPerAdvance*defaultAdvancesPerTurn*s.replicas[ranges.FirstRange].Applied() {
+		t.Errorf("at the start: %+v", a)
+	}
+	for end := l.now.Add(time.Minute); c.Look(s).Ranges > 0; l.now = l.now.Add(50 * time.Millisecond) {
+		if l.now > end {
+			t.Fatalf("still %+v", c.Look(s))
+		}
+		l.run(s, time.Millisecond)
+	}
+	if leaders := s.Stats().Leaders; leaders != count+1 {
+		t.Errorf("it has caught up with %d leaders", leaders)
 	}
 }

@@ -35,16 +35,13 @@ func (h *storeHost) watchDoubt(ctx context.Context) {
 		voters []store.DoubtedVoter
 	}
 	began := time.Now()
-	movedAt, readMapAt, pause := began, began, doubtInterval
+	movedAt, pause := began, doubtInterval
 	for h.doubt.Load() != nil && clock.Sleep(ctx, pause) {
 		before := h.doubt.Load()
-		var here []*ranges.Descriptor
-		var all bool
-		if now := time.Now(); now.After(readMapAt) {
-			here, all = h.control.RangesHere()
-			readMapAt = now.Add(20 * time.Since(now)) // A million routes take a fifth of a second.
-		}
+		looked := time.Now()
+		here, all := h.control.RangesHere()
 		seen, answered := ask(h, health.Limit, func(s *store.Store) look { return look{all && s.EndDoubt(here...), s.DoubtedVoters()} })
+		pause = min(max(doubtInterval, 8*time.Since(looked)), health.Limit) // Each look visits all replicas and routes.
 		if seen.ended {
 			h.cfg.Log.Info("the doubt about this node's disk has ended", "after", time.Since(began).Round(time.Millisecond))
 			_ = h.endDoubt(false) // The node stops if it fails.
@@ -60,7 +57,7 @@ func (h *storeHost) watchDoubt(ctx context.Context) {
 			h.cfg.Log.Warn(now.warning(h.id.Node))
 		}
 		if now.stuck {
-			pause = lookInterval // Each look visits all replicas.
+			pause = max(pause, lookInterval)
 		}
 		h.doubt.CompareAndSwap(before, now)
 	}
