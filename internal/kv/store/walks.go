@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -35,6 +36,25 @@ func (ws *walks) begin(about ranges.NodeID, visit func(*replica.Replica)) {
 		return
 	}
 	ws.stretch(walk{about: about, visit: visit})
+}
+
+// ofPeer is begin for the replicas that a peer concerns. Moves make many peers that share a range or two for a moment.
+func (ws *walks) ofPeer(node ranges.NodeID, visit func(*replica.Replica)) {
+	s := ws.store
+	ids, listed := s.node.Peers.Concerned(node, walkedPerAdvance*s.advancesPerTurn, func(id ranges.RangeID) bool {
+		return s.waiting.byRange[id] != nil || s.replicas[id] != nil && s.replicas[id].Concerns(node) // A waiting voter passes on its support.
+	})
+	if !listed {
+		ws.begin(node, visit)
+		return
+	}
+	ids = slices.DeleteFunc(ids, func(id ranges.RangeID) bool { return s.replicas[id] == nil })
+	slices.SortFunc(ids, func(a, b ranges.RangeID) int {
+		return cmp.Or(cmp.Compare(s.replicas[a].Desc().Span.Start, s.replicas[b].Desc().Span.Start), cmp.Compare(a, b))
+	})
+	for _, id := range ids {
+		visit(s.replicas[id])
+	}
 }
 
 // tick takes one walk a stretch further.

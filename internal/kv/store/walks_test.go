@@ -94,3 +94,19 @@ func TestALookAtArrearsVisitsAStretchAndCountsAll(t *testing.T) {
 		t.Errorf("it has caught up with %d leaders", leaders)
 	}
 }
+
+func TestNewsOfAThinPeerVisitsOnlyItsRanges(t *testing.T) {
+	l, _ := crowded(t, 600)
+	system := ranges.InitialDescriptor(ranges.SystemRange, 1, 7)
+	l.must(Bootstrap(l, system))
+	s, err := l.open()
+	l.must(err)
+	s.node.Peers.Concern(7, ranges.FirstRange) // It has moved away.
+	var visited []ranges.RangeID
+	for _, peer := range []ranges.NodeID{7, 8} {
+		s.walks.ofPeer(peer, func(r *replica.Replica) { visited = append(visited, r.Range()) })
+	}
+	if !slices.Equal(visited, []ranges.RangeID{ranges.SystemRange}) {
+		t.Errorf("it visited %d replicas", len(visited))
+	}
+}
