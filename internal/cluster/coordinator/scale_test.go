@@ -197,3 +197,24 @@ func TestNodesThatJoinTogetherShareOneChange(t *testing.T) {
 		t.Errorf("%d changes entered %d nodes", updates, list.NextNode)
 	}
 }
+
+func TestASurveyKeepsItsTurnWhileItsReportsWait(t *testing.T) {
+	r := newRig(t)
+	turns, next := surveyTurns{}, &node{}
+	for _, n := range r.nodes {
+		n.invited, n.surveyed, n.counts.Replicas = false, false, surveyReplicas
+		turns.admit(r.now, n)
+	}
+	for began := r.now; !turns.admit(r.now, next); r.now = r.now.Add(report.Interval) {
+		for id := range r.nodes {
+			r.Hear(id, 1)
+		}
+		r.Plan()
+		if r.Silent(2) || r.now.Sub(began) > 2*surveyTime {
+			t.Fatalf("after %v, a node whose report waits is silent: %v", r.now.Sub(began), r.Silent(2))
+		}
+	}
+	if waited := r.now.Sub(r.nodes[2].reportedAt); waited < surveyTime {
+		t.Errorf("the next survey began after %v", waited)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/cluster/report"
 )
 
 // surveyReplicas is how many replicas may be on their way in surveys. They take a fifth of a second to absorb. With all
@@ -28,7 +27,10 @@ func (t *surveyTurns) admit(now clock.Time, n *node) bool {
 	if n.invited {
 		return true
 	}
-	t.open = slices.DeleteFunc(t.open, func(turn surveyTurn) bool { return turn.node.surveyed || now.Sub(turn.began) > report.Interval })
+	t.open = slices.DeleteFunc(t.open, func(turn surveyTurn) bool {
+		age := now.Sub(turn.began)
+		return turn.node.surveyed || age > surveyTime || age > suspectAfter && (!turn.node.backlog || turn.node.silent)
+	})
 	replicas := 0
 	for _, turn := range t.open {
 		replicas += turn.replicas

@@ -264,7 +264,7 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	p.reviewKeptLimit()
 	p.watchPending()
 	p.divideShares()
-	p.narrowWindows()
+	p.narrowWindows(p.allRequests() > 0)
 	p.followProgress()
 	p.serve(evictingLeader, p.evictLeader)
 	p.serve(repairing, p.replace)
@@ -295,7 +295,7 @@ func (p *Planner) PlanEarly(now clock.Time, allHeard bool) []Operation {
 	p.reclassify()
 	p.chooseZoneLimit()
 	p.divideShares()
-	p.narrowWindows()
+	p.narrowWindows(true)
 	p.serve(repairing, func(ri *rangeInfo) {
 		need := p.neededMove(ri)
 		if ri.unavailable || need.removes || ri.reportedBy != ri.leader { // Its size must be known.

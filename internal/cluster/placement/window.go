@@ -65,8 +65,8 @@ func (ri *rangeInfo) noteStart(now clock.Time, members int) {
 }
 
 // narrowWindows has a large cluster of small ranges find out how many moves its clients can bear, whenever it does not know.
-func (p *Planner) narrowWindows() {
-	if p.members <= meshNodes || p.allRequests() == 0 {
+func (p *Planner) narrowWindows(mayHaveClients bool) {
+	if p.members <= meshNodes || !mayHaveClients {
 		return
 	}
 	first := max(firstWindow, int(mostWindow*min(p.meanBytes/pacedBytes, 1)))

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -24,7 +25,8 @@ type dialer struct {
 	cancel context.CancelFunc
 	redial wake.Signal
 
-	failures int // In a row, counting the connections that have just broken. It belongs to the goroutine.
+	failures int  // In a row, counting the connections that have just broken. It belongs to the goroutine.
+	refused  bool // So does this: the last dial reached a node that is starting, or that will not have this one.
 }
 
 // hurry and stop do nothing to a nil dialer.
@@ -88,6 +90,7 @@ func (l *link) keepDialing(ctx context.Context, d *dialer, broken error) bool {
 			return err == nil
 		}
 		d.failures, price = d.failures+1, effort.Redial(time.Since(began))
+		d.refused = errors.Is(err, errRefused)
 		if dials == 0 {
 			l.whileDialer(d, l.fail)
 		}
@@ -112,7 +115,11 @@ func (l *link) awaitTurn(ctx context.Context, d *dialer, price effort.Cost) {
 		if l.lane == wire.LaneBulk {
 			use = effort.Need
 		}
-		if clock.Sleep(ctx, effort.Pause(d.failures)) {
+		pause := effort.Pause(d.failures)
+		if d.refused { // Once it serves, it dials its peers.
+			pause += 2 * effort.RedialTime
+		}
+		if clock.Sleep(ctx, pause) {
 			_ = l.peers.cfg.Budget.Spend(ctx, use, price) // It fails only if ctx ends.
 		}
 	}()
