@@ -27,6 +27,10 @@ Only the first has a test, and the three were not measured apart.
 Of its 30 cores the load got 4 to 8 here, and fell seconds behind in every run. No run with these changes had an election or ended a write as unknown, of the two that gave their figures.
 In one, Porcupine could not decide a key in time, whose calls had been open for 25 s.
 
+## Starved nodes
+`bench starve` at a twentieth of its size, with faults of 12 s on old nodes, failed no request. Write p99 was back at once in `stop-25`, after 3 s in `sync`, and **after 6 s in `stop-90`, where 5 are allowed.** The longest stall was 186 ms.
+That was one run. Two earlier ones gave no figures, and its other faults and joining nodes were not judged.
+
 ## A thousand clients
 `bench crowd` ran with its 1,000 clients, on 3 → 5 and 4 → 7 nodes, since a process could have only 20,000 descriptors. **Every run failed requests, once the nodes joined or the clients restarted.** The load got 1 to 3 cores, and its own lag reached 10 s.
 Before the growth, 16,000 requests a second had a write p99 of 8.8 ms on four cores for everything. The profiles showed three wastes:
