@@ -168,7 +168,6 @@ Written by `go run ./tools/journal`.
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
-- [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
@@ -308,6 +307,7 @@ Written by `go run ./tools/journal`.
 - [go-redis still repeated a pipeline whose refused command ended with a read](bugs/go-redis-repeats-a-cut-pipeline.md)
 - [go-redis repeated a whole pipeline whose first command was refused](bugs/go-redis-repeats-a-pipeline.md)
 - [A growth under a silent name server makes voters that their peers cannot reach](bugs/growth-needs-a-name-server.md)
+- [A growth on nodes that are short of CPU refused a range's writes for up to 10 s](bugs/growth-refuses-a-range.md)
 - [`/api/heat` keeps other clients out](bugs/heat-keeps-clients-out.md)
 - [A held-up command applied again if its planner had gone and come back](bugs/held-up-call-outlasts-a-planner.md)
 - [A command that had returned was carried out again, and undid the next one](bugs/held-up-call-undoes-a-later-one.md)
