@@ -24,7 +24,7 @@ The planner writes the system range through its own replica, by compare-and-set,
 that range by definition, and a join has to come to it anyway. So the control plane does not depend on routing.
 
 ## The atlas is pages of bytes, and its feed has no log
-Ranges never merge, so a range's first key names it as well as its ID does, and one sorted index is enough. Routes
+Ranges did not merge then, and [a merge](merges.md) makes a new range, so a range's first key names it as well as its ID does, and one sorted index is enough. Routes
 stay encoded, up to 64 to a page: 95 bytes a range with 20-byte keys, and 6,400 objects for 70,000 ranges.
 
 The plan was a bounded log of changes, with a full copy for readers that fell behind. Instead each route and each page

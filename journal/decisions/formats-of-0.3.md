@@ -27,6 +27,7 @@ This entry fixes where each new field goes before any is built. **It is an agree
 | `BackedLogs` | A record of the Raft log | Bit 1 of the byte that says "removed": [another voter has the data](log-only-voter.md#a-sender-that-has-restarted) | A sender that has restarted lets nobody skip |
 | `Transactions` | A request with a new op; kinds of entry from 32 | `Key` is the first key, which routes it, and `Value` is a section: the conditions, and then the writes, each encoded as an entry encodes one. So sessions, stamps, forwarding and retries see one ordinary write | Refused as unsupported |
 | `ReverseScans` | A request | The flag `Reverse` on a `Scan`, whose `Key` is then [its greatest key](reverse-scans.md) | It is refused |
+| `Merges` | An op, four kinds of entry, a kind of message, the record `e`, and the upper half of a generation | [Not part of the agreement](merges.md) | No range merges |
 | `TypedValues` | The header of a stored value | The eight bytes after the marker are a deadline, which is never negative. If their top bit is set, one byte of type follows them. Type 0 is a string, and is never written | A string |
 
 `RangeLoops` was never needed: [the loops](several-loops.md) change no format.

@@ -13,8 +13,7 @@ import (
 type Recovery uint32
 
 const (
-	recoveryShift = 32
-	replicaShift  = 20
+	replicaShift = 20
 
 	// LastRecovery is the last for which there are replica IDs.
 	LastRecovery Recovery = 1<<(32-replicaShift) - 1
@@ -27,17 +26,8 @@ func (r Recovery) FirstSystemReplica() ReplicaID { return ReplicaID(r) << replic
 // SystemRecovery returns the recovery that last rebuilt the system range before it had this replica.
 func (id ReplicaID) SystemRecovery() Recovery { return Recovery(id >> replicaShift) }
 
-// FirstGeneration returns the generation at which the ranges that r rebuilds start.
-func (r Recovery) FirstGeneration() Generation { return Generation(r) << recoveryShift }
-
-// Recovery returns the last recovery that rebuilt the keys of a range at generation g.
-func (g Generation) Recovery() Recovery { return Recovery(g >> recoveryShift) }
-
-// Replaces reports whether d proves that a recovery has replaced the user range that old describes.
-// A range keeps its first key for as long as it exists, so it is gone once another holds that key.
-func (d *Descriptor) Replaces(old *Descriptor) bool {
-	return d.Generation.Recovery() > old.Generation.Recovery() && d.Span.Contains([]byte(old.Span.Start))
-}
+// FirstGeneration returns the generation at which the ranges that r rebuilds start: the system range, and until version.Merges all. See Era.
+func (r Recovery) FirstGeneration() Generation { return Era(r).First() }
 
 // A Bar says which stores a recovery has shut out for ever. It lists the others, because a store
 // that no survivor has heard of must be shut out too. The zero Bar bars none.

@@ -61,6 +61,9 @@ const (
 	// InstantBackups is the calls by which a backup holds and releases nodes, and has them write their shares.
 	InstantBackups = V0_3
 
+	// Merges is wire.Merge, wire.KindEnded, the entries and the record of statemachine.Edges, and eras that count merges.
+	Merges = V0_3
+
 	// DrainSets has one call to the planner name several nodes to drain.
 	DrainSets = V0_3
 

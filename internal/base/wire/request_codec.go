@@ -50,7 +50,7 @@ func (p *Response) Clone() Response {
 // the op and its options, and the lengths of keys and values.
 func (q *Request) CheckSizes() error {
 	keyLimit := MaxKeyBytes
-	if q.Op == Scan || q.Op == SetGate || q.Op.Unlocks() {
+	if q.Op == Scan || q.Op == SetGate || q.Op == Merge || q.Op.Unlocks() {
 		keyLimit = MaxBoundBytes
 	}
 	switch key, value := max(len(q.Key), len(q.End)), max(len(q.Value), len(q.Expected)); {
@@ -62,7 +62,7 @@ func (q *Request) CheckSizes() error {
 		return cmp.Or(q.Options.check(q.Op), q.checkCommit())
 	case value > MaxTransactionBytes && q.Op == Evaluate:
 		return fmt.Errorf("program of %d bytes is over the limit of %d", value, MaxTransactionBytes)
-	case value > MaxValueBytes && q.Op != Prepare && q.Op != Evaluate:
+	case value > MaxValueBytes && q.Op != Prepare && q.Op != Merge && q.Op != Evaluate:
 		return fmt.Errorf("value of %d bytes is over the limit of %d", value, MaxValueBytes)
 	case q.Options != Options{}, q.Op == SetGate:
 		return q.Options.check(q.Op)

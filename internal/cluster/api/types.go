@@ -335,6 +335,7 @@ const (
 	EventMoveDone      = "move-done"
 	EventMoveAbandoned = "move-abandoned"
 	EventSplit         = "split"
+	EventMerge         = "merge"
 	EventNode          = "node"
 	EventSetting       = "setting"
 	EventPlanner       = "planner"

@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/kv/replica/split"
 )
 
 // A RaiseRequest asks for the cluster's version to be raised.
@@ -27,6 +29,9 @@ func (c *Coordinator) Raise(ctx context.Context, req RaiseRequest) error {
 			if !m.Removed && !slices.Contains(req.Marked, m.ID) {
 				return api.Errorf(api.Refused, "the upgrade is not finished, because %v has just joined: see that it runs %v, and finish again", m.ID, req.Version)
 			}
+		}
+		if r.ClusterVersion < version.Merges {
+			r.KeptUntil = clock.Today().Add(split.KeepRequested)
 		}
 		r.ClusterVersion = req.Version
 		return nil

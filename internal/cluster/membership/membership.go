@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -92,6 +93,9 @@ type List struct {
 	// the fields that it does not know.
 	ClusterVersion version.Version `json:"cluster_version"`
 
+	// KeptUntil is the date before which no ranges merge, since 0.2.0 does not record which splits were asked for.
+	KeptUntil clock.Date `json:"kept_until,omitzero"`
+
 	// Bar is that of the latest recovery, which also bars all that earlier ones did.
 	Bar        ranges.Bar           `json:"bar,omitzero"`
 	Recoveries []api.RecoveryRecord `json:"recoveries,omitempty"`
@@ -128,6 +132,16 @@ func (r *List) Edit(id ranges.NodeID) *Member {
 		return nil
 	}
 	return &r.Members[i]
+}
+
+// Present returns the members that may run.
+func (r *List) Present() (ids []ranges.NodeID) {
+	for _, m := range r.Members {
+		if !m.Gone() && !m.Retired {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
 }
 
 func (r *List) search(id ranges.NodeID) (index int, found bool) {

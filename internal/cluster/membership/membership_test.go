@@ -74,7 +74,7 @@ func TestSettings(t *testing.T) {
 			t.Errorf("%s=%s: %v", name, value, err)
 		}
 	}
-	want := Settings{Replicas: 3, RangeBytes: 256 << 20, DeadAfter: 5 * time.Minute, ZoneDeadAfter: time.Hour, ForgetAfter: time.Hour, MoveBytesPerS: 32e6, KeepWhole: []ranges.RangeID{7, 9}, ScrubBytesPerS: 4 << 20}
+	want := Settings{Replicas: 3, RangeBytes: 256 << 20, Merge: true, DeadAfter: 5 * time.Minute, ZoneDeadAfter: time.Hour, ForgetAfter: time.Hour, MoveBytesPerS: 32e6, KeepWhole: []ranges.RangeID{7, 9}, ScrubBytesPerS: 4 << 20}
 	if got := r.Settings(); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}

@@ -23,6 +23,7 @@ type Settings struct {
 	Replicas       int
 	RangeBytes     int64
 	SplitByLoad    bool
+	Merge          bool
 	DeadAfter      time.Duration
 	ZoneDeadAfter  time.Duration // At least DeadAfter.
 	ForgetAfter    time.Duration
@@ -52,11 +53,12 @@ var settings = []setting{
 		return err
 	}},
 	{"split-by-load", "true", "whether busy ranges split, whatever their size", func(s *Settings, v string) (err error) {
-		s.SplitByLoad, err = strconv.ParseBool(v)
-		if err != nil {
-			return errors.New("true or false")
-		}
-		return nil
+		s.SplitByLoad, err = parseBool(v)
+		return err
+	}},
+	{"merge", "true", "whether small neighbouring ranges that take no writes merge", func(s *Settings, v string) (err error) {
+		s.Merge, err = parseBool(v)
+		return err
 	}},
 	{"dead-after", "5m", "a node that is silent for this long has its replicas replaced", func(s *Settings, v string) (err error) {
 		s.DeadAfter, err = parseDuration(v)
@@ -87,7 +89,7 @@ var settings = []setting{
 	}},
 	// Keeping a range whole lets a benchmark or a test hold on to one hot range; no gain was measured. It is off because
 	// splits are what spread a range's load and bound its snapshots. Use it for such trials. See journal/decisions/load-splits.md for splits.
-	{"keep-whole", "none", "IDs of ranges that never split by themselves, with commas between", parseKeepWhole},
+	{"keep-whole", "none", "IDs of ranges that never split or merge by themselves, with commas between", parseKeepWhole},
 	// A longer log lets a node that was away catch up without snapshots; that gain was not measured. It is off because the
 	// log takes that much disk. Set it if more is written during a restart than auto keeps. See journal/decisions/raft-log.md.
 	{"log-retention", "auto", "how much Raft log a node keeps for followers that are away", func(s *Settings, v string) (err error) {
@@ -104,6 +106,14 @@ var settings = []setting{
 		}
 		return nil
 	}},
+}
+
+func parseBool(v string) (bool, error) {
+	b, err := strconv.ParseBool(v)
+	if err != nil {
+		return false, errors.New("true or false")
+	}
+	return b, nil
 }
 
 func parseDuration(v string) (time.Duration, error) {

@@ -45,6 +45,11 @@ func (l *copysetList) file(ri *rangeInfo, goal nodeSet) {
 	was := ri.copyset
 	ri.copyset = l.of(goal)
 	ri.copyset.ranges++
+	l.unfile(was)
+}
+
+// unfile counts one range fewer under a copyset, which may be nil.
+func (l *copysetList) unfile(was *copyset) {
 	if was != nil {
 		was.ranges--
 		l.untidy = true

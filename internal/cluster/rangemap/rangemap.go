@@ -8,7 +8,7 @@
 // Routes are kept encoded, in sorted pages, so that 70,000 of them are a few thousand objects with
 // nothing in them for the garbage collector to follow. A range never changes its first key, and no
 // two ranges share one, so that key is the only index needed. A route leaves the map only when a
-// recovery has replaced its range: see ranges.Descriptor.Replaces.
+// merge or a recovery has replaced its range: see ranges.Descriptor.Replaces.
 package rangemap
 
 import (
@@ -34,8 +34,9 @@ type Map struct {
 	latest stamp
 	sum    uint64 // Of the hashes of the user ranges' routes.
 
-	dropped int         // How many routes have left the map.
-	rebuilt atomic.Bool // It has been shown a range that a recovery made.
+	merged  []*ranges.Descriptor // Of routes that have left the map, for TakeMerged.
+	dropped int                  // How many others have.
+	rebuilt atomic.Bool          // It has been shown a range that a merge or a recovery made.
 }
 
 // A stamp counts the changes of one range map.
@@ -55,7 +56,7 @@ func (m *Map) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 		return m.system, learned
 	}
 
-	if route.Desc.Generation.Recovery() > 0 {
+	if route.Desc.Generation.Era() > 0 {
 		m.rebuilt.Store(true)
 	}
 	at, exact := m.seek(route.Desc.Span.Start)
@@ -68,7 +69,7 @@ func (m *Map) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 			return route, false // Its range has been replaced, or it is from another cluster.
 		}
 		old = ranges.Route{}
-		if route.Desc.Generation.Recovery() > 0 {
+		if route.Desc.Generation.Era() > 0 {
 			m.dropReplaced(route.Desc)
 			at, exact = m.seek(route.Desc.Span.Start)
 		}
@@ -99,10 +100,10 @@ func (m *Map) dropReplaced(d *ranges.Descriptor) {
 		p := m.pages[i]
 		for slot := len(p.slots) - 1; slot >= 0; slot-- {
 			if d.Span.Contains(p.start(slot)) && d.Replaces(p.route(slot).Desc) {
+				m.noteDropped(p.route(slot).Desc, d)
 				m.sum -= p.hash(slot)
 				p.remove(slot)
 				m.count--
-				m.dropped++
 			}
 		}
 		if i > 0 && len(p.slots) == 0 {
@@ -114,20 +115,54 @@ func (m *Map) dropReplaced(d *ranges.Descriptor) {
 	}
 }
 
-// Dropped returns how many routes have been removed, because a recovery replaced their ranges.
+// maxMerged bounds what waits for TakeMerged. Only the planner's node calls that.
+const maxMerged = 1024
+
+func (m *Map) noteDropped(old, by *ranges.Descriptor) {
+	if by.Generation.Rebuilt() || len(m.merged) == maxMerged {
+		m.dropped++
+	} else {
+		m.merged = append(m.merged, old)
+	}
+}
+
+// TakeMerged returns the ranges whose routes merges have removed since the last call.
+func (m *Map) TakeMerged() []*ranges.Descriptor {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	merged := m.merged
+	m.merged = nil
+	return merged
+}
+
+// Dropped returns how many routes have been removed that TakeMerged does not list, as are those of ranges that a recovery has replaced.
 func (m *Map) Dropped() int {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.dropped
 }
 
-// Replaced reports whether the map shows that a recovery has replaced the range that d describes.
+// Replaced reports whether a merge or a recovery has replaced the range that d describes, which the map must have been shown.
 func (m *Map) Replaced(d *ranges.Descriptor) bool {
 	if !m.rebuilt.Load() {
 		return false
 	}
 	holder, holds := m.Lookup([]byte(d.Span.Start))
-	return holds && d.ID != ranges.SystemRange && holder.Desc.Replaces(d)
+	return d.ID != ranges.SystemRange && (!holds || holder.Desc.ID != d.ID)
+}
+
+// Before returns the route before the one that starts at key.
+func (m *Map) Before(key string) (route ranges.Route, found bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	at, exact := m.seek(key)
+	if at.slot == 0 && at.page > 0 {
+		at = place{at.page - 1, len(m.pages[at.page-1].slots)}
+	}
+	if !exact || at.slot == 0 {
+		return ranges.Route{}, false
+	}
+	return m.pages[at.page].route(at.slot - 1), true
 }
 
 // Healed reports whether the map proves that all the keys that are fenced have been rebuilt since,

@@ -31,6 +31,17 @@ type job struct {
 	Survivors []membership.Member
 
 	Gate wire.Gate `json:",omitempty"` // That of the newest member list. A copy may have missed the start of a restore, or its end.
+
+	Era        ranges.Era            // Of the rebuilt user ranges. It is zero until version.Merges.
+	Neighbours map[string]ranges.Era // Those of the working ranges that begin where dead keys end, by that key.
+}
+
+// endEra returns the statemachine.Edges.EndEra of a rebuilt range.
+func (j *job) endEra(end string) ranges.Era {
+	if era, works := j.Neighbours[end]; works {
+		return era
+	}
+	return j.Era
 }
 
 type systemJob struct {
@@ -249,6 +260,7 @@ func (b *builder) install(ctx context.Context, old *statemachine.State, span ran
 		state.Term = ranges.Term(desc.Generation)
 	} else {
 		state.Access.Gate = max(old.Access.Gate, b.job.Gate)
+		state.SetEdges(statemachine.Edges{EndEra: b.job.endEra(span.End), KeepUntil: old.Edges().KeepUntil})
 	}
 	records := state.Records()
 	home, err := stage.Commit(records)
@@ -268,12 +280,12 @@ func (b *builder) install(ctx context.Context, old *statemachine.State, span ran
 // range gets a new one, and the system range's replicas start far beyond all earlier ones.
 func (b *builder) describe(ctx context.Context, span ranges.Span) (*ranges.Descriptor, error) {
 	recovery := b.job.Bar.Recovery
-	id, replica := ranges.SystemRange, recovery.FirstSystemReplica()
+	id, replica, generation := ranges.SystemRange, recovery.FirstSystemReplica(), recovery.FirstGeneration()
 	var err error
 	if b.system != nil {
 		err = cmp.Or(b.restartMembers(), b.restartRestore())
 	} else {
-		replica = 1
+		replica, generation = 1, max(generation, b.job.Era.First())
 		err = b.onLoopDuring(ctx, recovery, func(st *store.Store) error {
 			id = st.RebuiltID(recovery, span)
 			return nil
@@ -283,7 +295,7 @@ func (b *builder) describe(ctx context.Context, span ranges.Span) (*ranges.Descr
 		return nil, err
 	}
 	return &ranges.Descriptor{
-		ID: id, Span: span, Generation: recovery.FirstGeneration(),
+		ID: id, Span: span, Generation: generation,
 		Replicas: []ranges.Replica{{ID: replica, Node: b.host.Self().ID}}, NextReplica: replica + 1,
 	}, nil
 }

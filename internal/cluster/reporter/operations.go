@@ -25,6 +25,8 @@ func (rp *Reporter) Execute(ctx context.Context, ops []placement.Operation) ([]s
 			err = s.EvictLeader(o.Range, o.To)
 		case o.Kind == placement.TransferLeader:
 			err = s.TransferLeader(o.Range, o.To)
+		case o.Kind == placement.Merge:
+			err = rp.mergeLeft(s, o.Range)
 		case o.Kind == placement.Cancel:
 			err = s.CancelMove(o.Range)
 		default:
@@ -38,4 +40,13 @@ func (rp *Reporter) Execute(ctx context.Context, ops []placement.Operation) ([]s
 		return nil, err
 	}
 	return refusals, nil
+}
+
+func (rp *Reporter) mergeLeft(s *store.Store, id ranges.RangeID) error {
+	if own, here := s.Status(id); here {
+		if left, known := rp.RangeMap.Before(own.Desc.Span.Start); known {
+			return store.MergeLeft(s, id, left.Desc.Span.Start)
+		}
+	}
+	return errors.New("this node does not know the range's neighbour")
 }

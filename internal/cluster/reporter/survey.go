@@ -30,6 +30,7 @@ func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
 		if merged, _ := rp.RangeMap.Merge(r.Route); merged.Desc.Generation > r.Desc.Generation {
 			newer = append(newer, merged.Desc)
 		}
+		newer = rp.appendSuccessor(newer, r.Desc)
 		if r.Leader != rp.Self() {
 			r.Route = ranges.Route{Desc: r.Desc} // Its leader may be long gone.
 		}
@@ -40,6 +41,16 @@ func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
 		rp.outbox.add(batch)
 	}
 	return rp.showToStore(ctx, newer)
+}
+
+// appendSuccessor appends the descriptor that shows d's range to have ended, if the range map has one.
+func (rp *Reporter) appendSuccessor(descs []*ranges.Descriptor, d *ranges.Descriptor) []*ranges.Descriptor {
+	if !rp.RangeMap.Replaced(d) {
+		return descs
+	} else if holder, holds := rp.RangeMap.Lookup([]byte(d.Span.Start)); holds {
+		return append(descs, holder.Desc)
+	}
+	return descs
 }
 
 // Learn merges routes that came from other nodes.

@@ -97,6 +97,9 @@ type Engine interface {
 	// Freeze is CachedView for all spaces at once.
 	Freeze() Frozen
 
+	// NewSpace returns a fresh space, for batches to fill. Any goroutine may call it.
+	NewSpace() Space
+
 	// Stage starts to fill a fresh space. Any goroutine may call it.
 	Stage(id ranges.RangeID) Stage
 }

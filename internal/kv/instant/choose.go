@@ -53,8 +53,9 @@ func Choose(reports []Report) ([]Piece, error) {
 	}
 	upheld := slices.DeleteFunc(slices.Collect(maps.Values(latest)), func(c nodeClaim) bool { return !cast.uphold(c.Claim) })
 	slices.SortFunc(upheld, func(a, b nodeClaim) int {
-		return cmp.Or(cmp.Compare(a.Desc.Span.Start, b.Desc.Span.Start), cmp.Compare(a.Desc.ID, b.Desc.ID))
+		return cmp.Or(cmp.Compare(a.Desc.Span.Start, b.Desc.Span.Start), cmp.Compare(b.Desc.Generation, a.Desc.Generation))
 	})
+	upheld = withoutMerged(upheld)
 	if err := checkTiling(upheld); err != nil {
 		return nil, err
 	}
@@ -81,6 +82,20 @@ func (cast ballots) uphold(c *Claim) bool {
 		}
 		return counts && b.Term <= c.Term
 	})
+}
+
+// withoutMerged leaves out the frozen ranges whose keys, as their left neighbours know, have been taken.
+func withoutMerged(claims []nodeClaim) (rest []nodeClaim) {
+	for _, c := range claims {
+		if len(rest) > 0 {
+			left := rest[len(rest)-1]
+			if left.Desc.Replaces(c.Desc) || left.Desc.Span.End == c.Desc.Span.Start && left.EndEra > c.Desc.Generation.Era() && !mutant.On("instant-takes-merged-range") {
+				continue
+			}
+		}
+		rest = append(rest, c)
+	}
+	return rest
 }
 
 func checkTiling(claims []nodeClaim) error {

@@ -17,8 +17,9 @@ type Report struct {
 type Claim struct {
 	Desc   *ranges.Descriptor
 	Term   ranges.Term
-	Bytes  int64  // An estimate.
-	Closed string // Why the range refuses clients, if it does.
+	EndEra ranges.Era // See statemachine.Edges.
+	Bytes  int64      // An estimate.
+	Closed string     // Why the range refuses clients, if it does.
 
 	Intents, Commits []intent.Ticket
 }
@@ -35,7 +36,7 @@ type Ballot struct {
 func (m *Report) Append(b []byte) []byte {
 	b = codec.AppendCount(codec.AppendUint(b, m.Node), len(m.Claims))
 	for _, c := range m.Claims {
-		b = codec.AppendBytes(codec.AppendInt(codec.AppendUint(c.Desc.Append(b), c.Term), c.Bytes), c.Closed)
+		b = codec.AppendBytes(codec.AppendInt(codec.AppendUint(codec.AppendUint(c.Desc.Append(b), c.Term), c.EndEra), c.Bytes), c.Closed)
 		b = appendTickets(appendTickets(b, c.Intents), c.Commits)
 	}
 	for _, v := range m.Ballots {
@@ -49,7 +50,7 @@ func (m *Report) Append(b []byte) []byte {
 func (m *Report) Read(r *codec.Reader) {
 	m.Node = codec.Uint[ranges.NodeID](r)
 	for range r.Count() {
-		m.Claims = append(m.Claims, Claim{ranges.ReadDescriptor(r), codec.Uint[ranges.Term](r), r.Int(), string(r.Bytes()), readTickets(r), readTickets(r)})
+		m.Claims = append(m.Claims, Claim{ranges.ReadDescriptor(r), codec.Uint[ranges.Term](r), codec.Uint[ranges.Era](r), r.Int(), string(r.Bytes()), readTickets(r), readTickets(r)})
 	}
 	for r.More() {
 		b := Ballot{Range: codec.Uint[ranges.RangeID](r), Replica: codec.Uint[ranges.ReplicaID](r), Vote: codec.Uint[ranges.ReplicaID](r)}

@@ -46,7 +46,7 @@ func NewShare(data engine.Frozen, now clock.Time) *Share {
 
 // Add claims that state has all that was shown in terms up to term. The range's clock would read rangeClock now.
 func (s *Share) Add(state *statemachine.State, term ranges.Term, rangeClock time.Duration) {
-	c := Claim{Desc: state.Desc, Term: term, Bytes: state.Size.Credible()}
+	c := Claim{Desc: state.Desc, Term: term, EndEra: state.Edges().EndEra, Bytes: state.Size.Credible()}
 	f := frozenRange{space: state.Home.Space, decoder: state.Decoder()}
 	f.decoder.Clock = max(f.decoder.Clock, rangeClock)
 	if state.Access.Closed() {

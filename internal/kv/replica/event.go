@@ -17,10 +17,11 @@ const (
 	Zombie  // A removed replica, on node From, was heard and told so.
 	Proved  // A voter that was Unproven to this leader is now OK.
 	Skipped // A voter has given up its log for one that its data does not reach. See package logonly.
+	Merged  // The range has ended, with its right neighbour. Desc is that of the new one.
 )
 
 func (k EventKind) String() string {
-	return [...]string{"elected", "stepped-down", "stepped", "move-done", "move-abandoned", "split", "installed", "removed", "zombie", "proved", "skipped"}[k]
+	return [...]string{"elected", "stepped-down", "stepped", "move-done", "move-abandoned", "split", "installed", "removed", "zombie", "proved", "skipped", "merged"}[k]
 }
 
 // An Event is something that happened to a replica, for logs, metrics and checks.

@@ -17,9 +17,9 @@ type tenure struct {
 	origin expiry.Origin
 }
 
-// tenure is none while a split is in the log: followers may have applied that, and serve the parts.
+// tenure is none while a split or a merge is in the log: followers may have applied that, and serve the new ranges.
 func (l *leadership) tenure() tenure {
-	if !l.Serving || l.split.Keeps() != l.Desc().Span && !mutant.On("instant-across-split") {
+	if !l.Serving || l.merger.Holds() && !mutant.On("instant-across-merge") || l.split.Keeps() != l.Desc().Span && !mutant.On("instant-across-split") {
 		return tenure{}
 	}
 	return tenure{l.State.AppliedTerm, l.expiry.Origin()}

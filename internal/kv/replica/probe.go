@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/drover-kv/drover/internal/base/ranges"
+import (
+	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
 
 // A Probe is an entry that changes nothing, by which a leader shows that its range can commit.
 // Counting the live voters of a descriptor cannot show that: the descriptor may be an old one.
@@ -19,12 +22,12 @@ func (r *Replica) StartProbe() (Probe, error) {
 }
 
 // Probed returns nil if p has committed, and no change of the descriptor is under way that could
-// leave the range without a majority. It returns ErrBusy while that may yet come.
+// leave the range without a majority. A frozen range never passes, since its keys may have been taken. It returns ErrBusy while that may yet come.
 func (r *Replica) Probed(p Probe) error {
 	switch {
 	case r.lead == nil || r.Term != p.term:
 		return ErrNotLeader
-	case r.State.Applied < p.index || r.lead.Changing():
+	case r.State.Applied < p.index || r.lead.Changing() || r.State.Frozen() && !mutant.On("frozen-range-passes-its-probe"):
 		return ErrBusy
 	}
 	return nil

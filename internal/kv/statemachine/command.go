@@ -6,13 +6,14 @@ import (
 	"iter"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // A Command is what an entry holds when it does not hold Writes: a Split, Measured, Checksum,
-// Marker or Swept, or a MoveStep inside one of Raft's changes of membership.
+// Marker, Swept, Freeze, Renew, Merge or End, or a MoveStep inside one of Raft's changes of membership.
 type Command any
 
 // The first byte of a command. A new format takes a new number.
@@ -36,6 +37,15 @@ const (
 const (
 	kindTransactionWrites uint8 = iota + 32
 	kindBulkWrites              // One has more than MostWholeValues.
+)
+
+// The commands that need version.Merges.
+const (
+	kindFreeze uint8 = iota + 48
+	kindRenew
+	kindMerge
+	kindEnd
+	kindKeptSplit
 )
 
 func isWrites(kind uint8) bool {
@@ -210,6 +220,7 @@ type Split struct {
 	Generation ranges.Generation
 	FirstID    ranges.RangeID
 	Elapsed    time.Duration // As in Timing. The new ranges start with the clock after it.
+	KeepUntil  clock.Date    // For the new ranges' Edges.
 	Keys       []string
 }
 
@@ -217,6 +228,10 @@ type Split struct {
 func (c Split) Encode() []byte {
 	b := codec.AppendUint(codec.AppendUint([]byte{kindSplit}, c.Generation), c.FirstID)
 	b = appendMillis(b, c.Elapsed)
+	if c.KeepUntil != 0 {
+		b = codec.AppendInt(b, c.KeepUntil)
+		b[0] = kindKeptSplit
+	}
 	for _, key := range c.Keys {
 		b = codec.AppendBytes(b, key)
 	}
@@ -268,8 +283,11 @@ func Decode(data []byte) (Command, error) {
 	var c Command
 	r := codec.NewReader(data)
 	switch kind := codec.Uint[uint8](r); kind {
-	case kindSplit:
+	case kindSplit, kindKeptSplit:
 		split := Split{Generation: codec.Uint[ranges.Generation](r), FirstID: codec.Uint[ranges.RangeID](r), Elapsed: readMillis(r)}
+		if kind == kindKeptSplit {
+			split.KeepUntil = clock.Date(r.Int())
+		}
 		for r.More() {
 			split.Keys = append(split.Keys, string(r.Bytes()))
 		}
@@ -284,6 +302,14 @@ func Decode(data []byte) (Command, error) {
 		c = readMarker(r)
 	case kindSwept:
 		c = readSwept(r)
+	case kindFreeze:
+		c = readFreeze(r)
+	case kindRenew:
+		c = Renew{}
+	case kindMerge:
+		c = readMerge(r)
+	case kindEnd:
+		c = End{ranges.ReadRoute(r)}
 	default:
 		return nil, fmt.Errorf("unknown command %d: written by a newer version?", kind)
 	}

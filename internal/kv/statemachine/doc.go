@@ -1,6 +1,6 @@
 // Package statemachine is the replicated state machine of a range: it defines the commands in the
 // range's log, and what applying them does to the data. The commands are batches of writes, splits,
-// steps of a move, measurements of size, checksums, and the two that expiry needs (see expiry.go).
+// steps of a move, measurements of size, checksums, and those that expiry and merges need (see expiry.go and merge.go).
 //
 // It promises that:
 //

@@ -110,7 +110,7 @@ func (s *Store) mayMend(w *waitingReplica) bool {
 // Spans returns the keys of the store's replicas. Any of them may have lost writes, once it has stopped with replica.ErrForked.
 func (s *Store) Spans() ranges.Spans {
 	var spans []ranges.Span
-	for _, r := range s.byStart.Values() {
+	for _, r := range s.byStart.within(ranges.Span{}) {
 		spans = append(spans, r.Desc().Span)
 	}
 	return ranges.Union(spans...)

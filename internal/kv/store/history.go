@@ -30,8 +30,6 @@ type histories struct {
 		isAside(ranges.RangeID) bool
 	}
 
-	recovery ranges.Recovery // The last that has begun.
-
 	pending map[ranges.RangeID]*pendingLog
 	queue   []*pendingLog // All of those, and some that are done.
 	awaited *pendingLog   // It goes first, since something waits for it.
@@ -62,8 +60,8 @@ const (
 
 // BeginRecovery has the store keep histories until Settings.Recovered shows that recovery r, or a later one, has ended.
 func (s *Store) BeginRecovery(r ranges.Recovery) {
-	if r > s.histories.recovery {
-		s.histories.recovery = r
+	if r > s.node.Recovery {
+		s.node.Recovery = r
 		s.histories.begin(func(id ranges.RangeID) *statemachine.State { state, _ := s.Holding(id); return state })
 	}
 }
@@ -73,7 +71,7 @@ func (h *histories) load(states map[ranges.RangeID]*statemachine.State) {
 	for g := h.node.Log.Lookup(historyBit | 1); hasEntries(g); g = h.node.Log.Lookup(g.ID() + 1) {
 		h.all = append(h.all, g)
 	}
-	if h.copiedFor() >= h.recovery {
+	if h.copiedFor() >= h.node.Recovery {
 		return
 	}
 	h.begin(func(id ranges.RangeID) *statemachine.State { return states[id] })
@@ -95,8 +93,8 @@ func (h *histories) copiedFor() ranges.Recovery {
 
 func (h *histories) noteAllCopied() {
 	h.pending, h.queue, h.awaited = nil, nil, nil
-	if h.copiedFor() < h.recovery {
-		h.node.Log.Group(historyBit).Reset(raftlog.State{Term: ranges.Term(h.recovery)}, 0, 0)
+	if h.copiedFor() < h.node.Recovery {
+		h.node.Log.Group(historyBit).Reset(raftlog.State{Term: ranges.Term(h.node.Recovery)}, 0, 0)
 	}
 }
 

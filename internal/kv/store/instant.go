@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/kv/instant"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
@@ -21,7 +22,7 @@ func NewHold(s *Store, limit time.Duration) *Hold {
 	now := s.env.Now()
 	h := &Hold{Share: instant.NewShare(s.node.Engine.Freeze(), now), store: s, until: now.Add(limit)}
 	s.node.HeldUntil = h.until
-	for _, r := range s.byStart.Values() {
+	for _, r := range s.byStart.within(ranges.Span{}) {
 		(*replica.Witness)(r).Claim(h.Share)
 	}
 	return h
@@ -34,7 +35,7 @@ func (h *Hold) Release() (report instant.Report, lasted bool) {
 		return report, false
 	}
 	s.node.HeldUntil = 0
-	report = instant.Report{Node: s.node.ID, Claims: h.Claims, Ballots: make([]instant.Ballot, 0, s.byStart.Len())}
+	report = instant.Report{Node: s.node.ID, Claims: h.Claims, Ballots: make([]instant.Ballot, 0, s.byStart.len())}
 	s.each(func(r *replica.Replica) {
 		if r.State.Applied < r.Commit {
 			r.Wake()

@@ -33,14 +33,14 @@ func (s *Store) checkIndexes() error {
 	if err != nil {
 		return err
 	}
-	byStart := s.byStart.Len()
+	byStart := s.byStart.len()
 	for id, r := range s.replicas {
 		if r.Range() != id || s.readable.get(id) != r {
 			return fmt.Errorf("%v is not the same replica in replicas and in readable", id)
 		}
 		if id == ranges.SystemRange {
 			byStart++
-		} else if other, _ := s.byStart.Get(r.Desc().Span.Start); other != r {
+		} else if !s.byStart.has(r) {
 			return fmt.Errorf("%v is not the same replica in replicas and in byStart", id)
 		}
 	}

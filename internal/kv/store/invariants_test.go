@@ -12,7 +12,7 @@ func TestBrokenInvariantsAreFound(t *testing.T) {
 	const id = ranges.FirstRange
 	for name, breakIt := range map[string]func(*Store){
 		"missing from readable":  func(s *Store) { s.readable.set(id, nil) },
-		"missing from byStart":   func(s *Store) { s.byStart.Clear() },
+		"missing from byStart":   func(s *Store) { s.byStart.tree.Clear() },
 		"only in readable":       func(s *Store) { s.readable.set(id+1, s.replicas[id]) },
 		"running on a tombstone": func(s *Store) { s.writeTombstone(id, s.replicas[id].ID()) },
 		"running and waiting":    func(s *Store) { s.waiting.byRange[id] = &waitingReplica{} },

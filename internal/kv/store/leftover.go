@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -103,7 +104,7 @@ func (s *Store) vouchFor(l *leftover, lookup func(key []byte) (ranges.Route, boo
 		return here.Desc
 	}
 	if route, holds := lookup(key); holds && l.yieldsTo(route.Desc) && !s.fences.Cover(route.Desc) {
-		if _, member := route.Desc.On(s.node.ID); !member {
+		if _, member := route.Desc.On(s.node.ID); !member && (!route.Desc.Generation.JustMerged() || mutant.On("merge-deletes-too-soon")) {
 			return route.Desc
 		}
 	}

@@ -25,6 +25,7 @@ const (
 // and writes its tombstone. Its data is then garbage, which is deleted once the tombstone is durable.
 type cleanup struct {
 	removed  []*replica.Replica // Waiting to be Retirable.
+	replaced []replaced         // See endings.learn.
 	garbage  []garbage
 	deleteAt clock.Time
 
@@ -61,6 +62,7 @@ func (s *Store) Learn(desc *ranges.Descriptor) {
 		s.addSources(w, desc.Replicas...)
 	}
 	s.partExists(desc.ID)
+	(*endings)(s).learn(desc)
 }
 
 // remove acts on proof that replica id has been removed from its range. That also proves the
@@ -111,6 +113,10 @@ func (s *Store) retireRemoved() {
 		delete(s.cleanup.proofs, r.Range())
 		s.keepTailOf(r, proof, math.MaxUint64)
 		s.stop(r)
+		if proof.ID != r.Range() {
+			(*endings)(s).bury(r.Range(), r.State)
+			proof = nil
+		}
 		s.writeTombstone(r.Range(), r.ID())
 		if !mutant.On("data-left-behind") {
 			s.supersede(r.State, proof)
@@ -126,7 +132,7 @@ func (s *Store) stop(r *replica.Replica) {
 	delete(s.replicas, r.Range())
 	s.readable.set(r.Range(), nil)
 	if r.Range() != ranges.SystemRange {
-		s.byStart.Delete(r.Desc().Span.Start)
+		s.byStart.delete(r)
 	}
 }
 
@@ -138,7 +144,7 @@ func (s *Store) discard(home engine.Home, span ranges.Span) {
 
 func (s *Store) tickCleanup(now clock.Time) clock.Time {
 	c := &s.cleanup
-	if len(c.removed)+len(c.garbage) == 0 {
+	if len(c.replaced)+len(c.removed)+len(c.garbage) == 0 {
 		return clock.Never
 	}
 	if now < c.deleteAt {
@@ -153,6 +159,7 @@ func (s *Store) tickCleanup(now clock.Time) clock.Time {
 	if len(batch.Ops) > 0 {
 		s.node.Engine.Write(batch)
 	}
+	(*endings)(s).removeReplaced(now)
 	s.retireRemoved()
 	return c.deleteAt
 }

@@ -213,6 +213,8 @@ func (s *Store) findUnborn(l *leftover) {
 			if _, member := d.On(s.node.ID); !member {
 				return
 			}
+		case statemachine.Renew:
+			d = d.Renewed()
 		case statemachine.Split:
 			descs, err := d.Split(c.Keys, c.FirstID)
 			if err != nil || c.Generation != d.Generation {

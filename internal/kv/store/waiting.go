@@ -31,6 +31,7 @@ const askEvery = 500 * time.Millisecond
 type waitingReplica struct {
 	log     *raftlog.Group
 	sources []ranges.Replica // Whom to ask, the most recently heard of last.
+	unheard int              // How often it has asked since it last heard of any.
 
 	// stale is data that the log cannot bring up to date. It may be the last that is
 	// left of the range, so it stays on the disk until the wait ends.
@@ -43,6 +44,7 @@ type waitingReplica struct {
 type waitingReplicas struct {
 	byRange map[ranges.RangeID]*waitingReplica
 	askAt   clock.Time
+	asked   int                // Counts the members: see endings.askAround.
 	voters  []*replica.Replica // Theirs, and some that have been closed.
 
 	// replaying holds every replica that is Replaying, and some that no longer are.
@@ -98,6 +100,7 @@ func (s *Store) endWait(id ranges.RangeID) {
 // addSources notes replicas that w can ask, and asks those that are new to it.
 func (s *Store) addSources(w *waitingReplica, sources ...ranges.Replica) {
 	const most = 2 * (ranges.MaxCopies + 1)
+	w.unheard = 0
 	for _, source := range sources {
 		source.Role = ranges.Voter // A change of role does not make it new.
 		known := slices.Index(w.sources, source)
@@ -135,6 +138,7 @@ func (s *Store) tickWaiting(now clock.Time) clock.Time {
 	if now >= all.askAt {
 		all.askAt = now.Add(askEvery)
 		(*logOnlyHost)(s).boundLogs()
+		(*endings)(s).askAround()
 		for _, id := range s.Waiting() {
 			for _, source := range all.byRange[id].sources {
 				s.ask(all.byRange[id], source)

@@ -72,7 +72,7 @@ func (ws *walks) tick(now clock.Time) (next clock.Time) {
 func (ws *walks) stretch(w walk) {
 	s, ended := ws.store, true
 	var some []*replica.Replica // A visit may change byStart.
-	s.byStart.Ascend(w.next, func(start string, r *replica.Replica) bool {
+	s.byStart.ascend(w.next, func(start string, r *replica.Replica) bool {
 		if len(some) == walkedPerAdvance*s.advancesPerTurn {
 			w.next, ended = start, false
 		} else {

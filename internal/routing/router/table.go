@@ -8,7 +8,7 @@ import (
 
 // A table finds the range of a key.
 //
-// A range's start never changes and ranges never merge, so an entry goes only when a recovery has
+// A range's start never changes, so an entry goes only when a merge or a recovery has
 // replaced its range, or to make room: see Config.MaxRoutes. One that has split unnoticed does no harm: each new part shadows it.
 type table struct {
 	router *Router
@@ -71,10 +71,11 @@ func (t *table) stateFor(route ranges.Route) *rangeState {
 			return state
 		}
 	}
-	if route.Desc.Generation.Recovery() > 0 {
+	if route.Desc.Generation.Era() > 0 {
 		t.remove(route.Desc.Span, func(old *rangeState) bool {
-			old.replaced.Store(route.Desc.Replaces(old.desc.Load()))
-			return old.replaced.Load()
+			replaces := route.Desc.Replaces(old.desc.Load())
+			old.replaced.Store(replaces && route.Desc.Generation.Rebuilt()) // The nodes of a merged range still answer its retries.
+			return replaces
 		})
 	}
 	t.makeRoom()

@@ -44,7 +44,10 @@ func (c *cluster) startOperator() (stop func()) {
 			c.request(pick(c.dice, c.profile.adminOps), pick(c.dice, c.ledger.all))
 		}
 	})
-	return func() { stopped = true }
+	return func() {
+		stopped = true
+		c.endHaste()
+	}
 }
 
 // request sends o to the node that was last elected to lead a range.

@@ -69,7 +69,7 @@ func (call *rangeCall) route() (ranges.RangeID, *node) {
 		return c.misrouted.Range, c.node(c.misrouted.Node)
 	}
 	if c.noisy && c.chance(0.1) {
-		r = pick(c.dice, slices.DeleteFunc(slices.Clone(c.ledger.all), func(r *rangeLedger) bool { return !holds(r.descs[0], call.req.Key) }))
+		r = pick(c.dice, slices.DeleteFunc(slices.Clone(c.ledger.known()), func(r *rangeLedger) bool { return !holds(r.descs[0], call.req.Key) }))
 	} else if r.leader.Node != 0 && call.attempts%2 == 1 {
 		return r.id, c.node(r.leader.Node)
 	}

@@ -86,7 +86,7 @@ func (n *node) restartWithout(lose func(stored storedReplica, costs []*rangeLedg
 	for _, stored := range all {
 		costs := slices.DeleteFunc(slices.Clone(c.ledger.all), func(r *rangeLedger) bool {
 			apart := slices.ContainsFunc(all, func(other storedReplica) bool { return other.home.Range == r.id })
-			return r.id != stored.home.Range && (apart || !holds(stored.desc, firstKey(r.latest())))
+			return r.id != stored.home.Range && (apart || !holds(stored.desc, startOf(r.latest())))
 		})
 		before := n.losses
 		for _, r := range costs {
@@ -135,7 +135,7 @@ func (n *node) lossOf(r *rangeLedger) (loss, bool) {
 func (p *process) forgetHealed() {
 	p.losses = slices.DeleteFunc(p.losses, func(lost loss) bool {
 		_, present := p.store.Status(lost.of.id)
-		return present
+		return present || lost.of.ended && !p.store.Waits(lost.of.id)
 	})
 }
 

@@ -26,6 +26,7 @@ func RunDisaster(seed uint64, trace io.Writer) Result {
 	for range d.IntN(4) {
 		p.adminOps = append(p.adminOps, adminOp{"split", requestSplit})
 	}
+	p.addMerges()
 	c := newCluster(d, p, trace)
 	c.disaster = &disaster{c: c, interruptions: sometimes(d, 0.6, 1, 2, 4), misjudges: d.chance(0.3)}
 	return c.result(seed, c.disaster.play)
@@ -88,7 +89,11 @@ func (d *disaster) play() {
 func (d *disaster) strike(enemy *nemesis) {
 	c := d.c
 	var victims []*node
-	if want := oneOf(c.dice, "", "split", "split", "add-learner", "enter-joint", "enter-joint", "leave-joint", "elected"); want != "" {
+	want := oneOf(c.dice, "", "split", "split", "add-learner", "enter-joint", "enter-joint", "leave-joint", "elected")
+	if c.profile.merging {
+		want = oneOf(c.dice, want, "frozen", "merged")
+	}
+	if want != "" {
 		c.watch = func(m moment) {
 			enemy.ambush(m)
 			if m.name == want && victims == nil {
@@ -262,9 +267,9 @@ func (d *disaster) countSurvivors() {
 	}
 }
 
-// checkDead requires that a range which is being set aside could not have gone on.
+// checkDead requires that a range which is being set aside could not have gone on, or is frozen for a merge.
 func (d *disaster) checkDead(r *rangeLedger) {
-	if c := d.c; !d.disturbed && d.tally.working[r] {
+	if c := d.c; !d.disturbed && d.tally.working[r] && !r.frozen {
 		c.violated(Recovers, "%v had a majority, but is set aside", r.latest())
 	}
 }

@@ -142,7 +142,11 @@ func (e *effect) returned() wire.Response {
 // which the checker then holds against its own model and against what reads saw.
 func (l *ledger) replay() (effects []effect) {
 	states, values, judged := map[ranges.RangeID]*statemachine.State{}, statemachine.Values{}, map[wire.WriteID]bool{}
-	for _, r := range l.all { // A whole comes before its parts.
+	merges := map[ranges.RangeID]statemachine.Merge{}
+	for _, r := range l.ever { // A whole comes before its parts, and a merged range after those that it has replaced.
+		if merge, merged := merges[r.id]; merged {
+			l.checkMerged(merge, values)
+		}
 		state := states[r.id]
 		if state == nil {
 			state = statemachine.New(0, r.descs[0])
@@ -157,6 +161,9 @@ func (l *ledger) replay() (effects []effect) {
 				effects = replayWrites(effects, state, writes, values, judged)
 			} else if command, _ := statemachine.Decode(e.Data); command != nil {
 				l.replayCommand(command, state, states, values)
+				if merge, ok := command.(statemachine.Merge); ok {
+					merges[merge.Merged.Desc.ID] = merge
+				}
 			}
 		}
 	}

@@ -23,7 +23,8 @@ type ledger struct {
 	byID map[ranges.RangeID]*rangeLedger
 
 	committedAt map[wire.WriteID]position // The first committed entry that holds each write.
-	replaced    []*rangeLedger            // By a recovery, and so no longer in all.
+	replaced    []*rangeLedger            // By a merge or a recovery, and so no longer in all.
+	ever        []*rangeLedger            // Those of both lists, in order of birth.
 	offices     []office                  // Kept from the first request with a time to live.
 }
 
@@ -34,6 +35,10 @@ type rangeLedger struct {
 	last    ranges.Index  // The last committed entry,
 	term    ranges.Term   // and its term.
 	wroteAt time.Duration // When a write last committed.
+
+	frozen, ended  bool          // It has committed a Freeze or a Merge; a merge has replaced it.
+	forgetsHastily bool          // It has ended although it had sessions, as only Settings.HastyMerges allows.
+	reshapedAt     time.Duration // When it last froze or thawed.
 
 	leaders    map[ranges.Term]ranges.ReplicaID
 	leader     ranges.Replica // The last to be elected.
@@ -84,7 +89,7 @@ func (r *rangeLedger) disk(id ranges.ReplicaID) *diskRecord {
 func (l *ledger) owner(key []byte) (owner *rangeLedger) {
 	for _, list := range [...][]*rangeLedger{l.all, l.replaced} {
 		for _, r := range list {
-			if d := r.latest(); holds(d, key) && (owner == nil || d.Generation.Recovery() > owner.latest().Generation.Recovery()) {
+			if d := r.latest(); holds(d, key) && (owner == nil || d.Generation.Era() > owner.latest().Generation.Era()) {
 				owner = r
 			}
 		}
@@ -95,12 +100,24 @@ func (l *ledger) owner(key []byte) (owner *rangeLedger) {
 	return owner
 }
 
-// noteReplaced takes out of all the ranges that a recovery has replaced by the one that d describes.
+// known returns the ranges of which a stale route may be about.
+func (l *ledger) known() []*rangeLedger {
+	if l.c.profile.merging {
+		return l.ever
+	}
+	return l.all
+}
+
+// noteReplaced takes out of all the ranges that a merge or a recovery has replaced by the one that d describes.
 func (l *ledger) noteReplaced(d *ranges.Descriptor) {
 	l.all = slices.DeleteFunc(slices.Clone(l.all), func(r *rangeLedger) bool {
 		replaced := (d.ID == ranges.SystemRange) == (r.id == ranges.SystemRange) && d.Replaces(r.latest())
 		if replaced {
-			l.replaced = append(l.replaced, r)
+			l.replaced, r.ended = append(l.replaced, r), !d.Generation.Rebuilt()
+			if r.ended && !r.frozen && r.latest().Span.Start != d.Span.Start {
+				l.c.violated(OneLeader, "%v takes the keys of %v, which is not frozen", d, r.latest())
+			}
+			r.forgetsHastily = r.ended && r.wroteAt != 0 && l.c.now-r.wroteAt < answerWithin
 		}
 		return replaced
 	})
@@ -115,7 +132,7 @@ func (l *ledger) describe(d *ranges.Descriptor) *rangeLedger {
 			id: d.ID, entries: map[ranges.Index]*raftpb.Entry{}, leaders: map[ranges.Term]ranges.ReplicaID{},
 			disks: map[ranges.ReplicaID]*diskRecord{}, buried: map[ranges.NodeID]ranges.ReplicaID{},
 		}
-		l.all, l.byID[d.ID] = append(l.all, r), r
+		l.all, l.ever, l.byID[d.ID] = append(l.all, r), append(l.ever, r), r
 	}
 	for _, known := range r.descs {
 		if known.Generation == d.Generation {
@@ -162,7 +179,7 @@ func (l *ledger) logContents(p *process) (durable func()) {
 		index ranges.Index
 	}
 	var facts []fact
-	for _, r := range l.all {
+	for _, r := range l.known() {
 		g := p.log.Lookup(r.id)
 		if g == nil || g.State().Replica == 0 || g.State().Removed {
 			continue
@@ -240,6 +257,7 @@ func (l *ledger) commit(p *process, r *rangeLedger, before, now replica.Status) 
 		if known := r.entries[index]; known == nil {
 			r.entries[index] = e
 			l.noteWrites(r, e)
+			l.noteMerging(p, r, e)
 			l.checkChange(r, e, before.Desc.Generation)
 		} else if known.GetTerm() != e.GetTerm() || !bytes.Equal(known.Data, e.Data) {
 			l.c.violated(Equal, "%v commits entry %d of %v from term %d, but another one from term %d was committed there",
@@ -248,7 +266,7 @@ func (l *ledger) commit(p *process, r *rangeLedger, before, now replica.Status) 
 	}
 	if index, term := hi-1, ranges.Term(entries[len(entries)-1].GetTerm()); index > r.last {
 		l.checkDurable(p, r, before.Desc.Generation, index, term, r.leaders[term] != now.ID)
-		if term > r.term {
+		if term > r.term && !r.frozen {
 			p.afterTurn = append(p.afterTurn, func() { l.c.checkOnlyServer(p, now.Desc) })
 		}
 		r.last, r.term = index, term
@@ -317,6 +335,6 @@ func majorities(d *ranges.Descriptor, counts func(ranges.Replica) bool) bool {
 func (p *process) holdsZombie() bool {
 	return slices.ContainsFunc(p.local, func(id ranges.RangeID) bool {
 		s, ok := p.store.Status(id)
-		return ok && p.c.ledger.byID[id].latest().Removed(s.ID)
+		return ok && (p.c.ledger.byID[id].ended || p.c.ledger.byID[id].latest().Removed(s.ID))
 	})
 }

@@ -74,7 +74,8 @@ func (l *ledger) checkChange(r *rangeLedger, e *raftpb.Entry, since ranges.Gener
 	}
 	if e.GetType() == raftpb.EntryNormal {
 		command, _ := statemachine.Decode(e.Data)
-		if _, splits := command.(statemachine.Split); !splits {
+		_, merges := command.(statemachine.Merge)
+		if _, splits := command.(statemachine.Split); !splits && !merges {
 			l.c.count("commit-while-log-only")
 			return
 		}

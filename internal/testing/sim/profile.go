@@ -53,6 +53,8 @@ type profile struct {
 	ambush   float64       // The chance that a moment draws a fault.
 	lull     time.Duration // How long faults then stay as they are.
 
+	merging bool // See profile.merge.
+
 	adminOps  []adminOp
 	adminGap  time.Duration
 	planning  bool // The planner moves replicas during the faults too, not only after them.
@@ -147,12 +149,15 @@ func drawProfile(d dice) profile {
 	p.mixedConnections = true
 	p.unsettle = sometimes(d, 0.5, 0.01, 0.1, 0.5)
 	p.loops = sometimes(d, 0.5, 2, 3)
-	if d.seed >= FirstLaggingSeed {
+	if d.seed%MergingSeeds >= FirstLaggingSeed {
 		p.lag(d)
-	} else if d.seed >= FirstSeedOfFive {
+	} else if d.seed%MergingSeeds >= FirstSeedOfFive {
 		p.enlarge(d)
 	}
 	p.leastCredit = sometimes[int64](d, 0.3, 2<<10, 8<<10)
+	if d.seed >= MergingSeeds {
+		p.merge(d)
+	}
 	return p
 }
 

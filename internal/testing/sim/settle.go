@@ -68,7 +68,7 @@ func (c *cluster) checkRepairs() {
 					}
 				}
 			}
-			if sound < ranges.Copies {
+			if !r.ended && sound < ranges.Copies {
 				return fmt.Sprintf("%v is not repaired", r.latest())
 			}
 			return ""
@@ -118,8 +118,8 @@ func (p *process) keepsCopiedEntries() bool {
 
 func (c *cluster) untidyRange(r *rangeLedger) string {
 	d, leaders := r.latest(), 0
-	if d.Move.Active() || c.transferring(r.id) {
-		return fmt.Sprintf("%v is still moving", d)
+	if d.Move.Active() || c.transferring(r.id) || r.frozen {
+		return fmt.Sprintf("%v is still moving or merging", d)
 	}
 	for _, rep := range d.Replicas {
 		p := c.node(rep.Node).process
@@ -220,7 +220,7 @@ func (c *cluster) checkChecksums() {
 		var nonce uint64
 		var asked time.Duration
 		c.await(func() string {
-			if c.compareChecksums(r.id, nonce) >= ranges.Copies {
+			if r.ended || c.compareChecksums(r.id, nonce) >= ranges.Copies {
 				return ""
 			}
 			if p := c.node(r.leader.Node).process; p != nil && (nonce == 0 || c.now-asked > time.Second) {

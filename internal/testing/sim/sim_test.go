@@ -73,6 +73,19 @@ func TestFiveReplicas(t *testing.T) {
 	}
 }
 
+// TestMerges runs a twelfth as many of each of four kinds, in three kinds of world, with MergingSeeds added.
+func TestMerges(t *testing.T) {
+	defer func(all, first uint64) { *seeds, *firstSeed = all, first }(*seeds, *firstSeed)
+	first := *firstSeed + MergingSeeds
+	*seeds = max(*seeds/12, 1)
+	for world, offset := range map[string]uint64{"three": 0, "five": FirstSeedOfFive, "lagging": FirstLaggingSeed} {
+		*firstSeed = first + offset
+		for name, run := range kindsOfRun {
+			t.Run(world+"-"+name, func(t *testing.T) { runSeeds(t, run, []string{"merged", "thawed"}) })
+		}
+	}
+}
+
 var kindsOfRun = map[string]func(uint64, io.Writer) Result{"plain": Run, "disaster": RunDisaster, "copies": RunWithCopies, "transactions": RunWithTransactions}
 
 // TestCopies does the same for runs in which nodes restart from copies of their directories.
@@ -150,10 +163,14 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 // With -race this shows that a store's shards keep to themselves, also through splits,
 // moves and faults, which real load seldom brings into one turn.
 func TestShardsSideBySide(t *testing.T) {
-	for i := range *seeds / 4 {
-		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
+	for i := range *seeds/4 + *seeds/20 {
+		seed := *firstSeed + i
+		if i >= *seeds/4 {
+			seed += MergingSeeds
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if r := run(*firstSeed+i, nil, true); r.Violation != nil {
+			if r := run(seed, nil, true); r.Violation != nil {
 				t.Error(r.Violation)
 			}
 		})

@@ -90,7 +90,7 @@ func (c *cluster) watchStatus() (stop func()) {
 			return
 		}
 		for _, r := range watched {
-			if silence := c.now - max(began, r.wroteAt); silence >= silenceShowsWithin {
+			if silence := c.now - max(began, r.wroteAt); silence >= silenceShowsWithin && !r.ended {
 				c.checkNotHealthy(r, silence)
 			}
 		}

@@ -58,6 +58,9 @@ func (t *tally) keepWriting(cl *client, n *counter) {
 	if n == nil || len(n.writes) == counterDigits || c.chance(0.2) || n.ttl > 0 && n.writes[0].outcome != wire.OK {
 		n = &counter{key: fmt.Appendf(userKey(c.IntN(c.profile.keys)), "/%d-%d", c.IntN(10), len(t.counters))}
 		n.ttl = sometimes(c.dice, 0.5, c.between(5*time.Second, time.Minute), longTTL)
+		if c.profile.merging && c.chance(0.95) { // A range with deadlines does not merge.
+			n.ttl = 0
+		}
 		t.counters = append(t.counters, n)
 	}
 	req := wire.Request{Op: wire.Increment, Key: n.key, Delta: unit(len(n.writes))}

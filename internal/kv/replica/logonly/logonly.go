@@ -138,14 +138,17 @@ func Counts(o *view.Own, index ranges.Index) ranges.Index {
 	return index
 }
 
-// ChangesDescriptor reports whether e is a split or a step of a move.
+// ChangesDescriptor reports whether e is a split, a merge or a step of a move.
 func ChangesDescriptor(e *raftpb.Entry) bool {
 	if e.GetType() != raftpb.EntryNormal {
 		return true
 	}
 	command, _ := statemachine.Decode(e.Data)
-	_, splits := command.(statemachine.Split)
-	return splits
+	switch command.(type) {
+	case statemachine.Split, statemachine.Merge:
+		return true
+	}
+	return false
 }
 
 // Tail takes a request for a pre-vote. If the candidate's log is the shorter, it returns an append for it, to which the caller adds the

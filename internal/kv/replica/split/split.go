@@ -77,7 +77,9 @@ func New(l *view.Leader) Splitter { return Splitter{Leader: l} }
 func (s *Splitter) Active() bool { return s.request != nil }
 
 // Busy reports whether the range can take on no split now.
-func (s *Splitter) Busy() bool { return s.Active() || s.Changing() || s.Desc().Move.Active() }
+func (s *Splitter) Busy() bool {
+	return s.Active() || s.Changing() || s.Desc().Move.Active() || s.State.Frozen()
+}
 
 // Request takes on a split at keys. The range must not be Busy. done, if it is not nil, is called once, unless Request fails.
 func (s *Splitter) Request(keys []string, reason string, done func([]*ranges.Descriptor, error)) error {
@@ -93,7 +95,7 @@ func (s *Splitter) Request(keys []string, reason string, done func([]*ranges.Des
 // It waits for followers that lag, and while the loops do.
 func (s *Splitter) Next(loops func() strain.Reading) []string {
 	q := s.request
-	if q == nil || q.index != 0 || s.LacksCopy() || loops().Lagging() && !s.Due(q.at.Add(splitTimeout)) {
+	if q == nil || q.index != 0 || s.Changing() || s.LacksCopy() || loops().Lagging() && !s.Due(q.at.Add(splitTimeout)) {
 		return nil
 	}
 	for i := range s.Followers {
@@ -102,6 +104,14 @@ func (s *Splitter) Next(loops func() strain.Reading) []string {
 		}
 	}
 	return q.keys
+}
+
+// KeepRequested is for how long a split that an operator has asked for is not undone.
+const KeepRequested = 24 * time.Hour
+
+// KeepFor returns for how long no merge is to undo the split that is under way.
+func (s *Splitter) KeepFor() time.Duration {
+	return map[string]time.Duration{"requested": KeepRequested, "load": time.Hour}[s.request.reason]
 }
 
 // Proposed takes the index of the split's entry.
@@ -136,14 +146,14 @@ func (s *Splitter) splitsItself() bool {
 	return s.Range() != ranges.SystemRange && !s.Desc().Move.Active() && !slices.Contains(s.Settings.KeepWhole, s.Range())
 }
 
-// A range that stays this busy splits, if a key can be found that divides its traffic.
-const busyPerS = 2500
+// BusyPerS is the load at which a range splits, if it stays so busy and a key can be found that divides its traffic.
+const BusyPerS = 2500
 
 // WatchLoad follows a period with perS requests a second. It reports whether it has taken on
 // a split that divides the traffic of a busy range. If it cannot now, it does after the next trial.
 func (s *Splitter) WatchLoad(perS float64, traffic *meter.Traffic) (splits bool) {
 	keys, sampled := traffic.Resample(perS)
-	if perS < busyPerS || !s.Settings.SplitByLoad || !s.splitsItself() {
+	if perS < BusyPerS || !s.Settings.SplitByLoad || !s.splitsItself() {
 		s.byLoad = loadsplit.Finder{}
 		return false
 	}

@@ -92,7 +92,7 @@ func (co *coordinator) attempt(r *run, m manner) {
 	co.serial++
 	desc := co.Desc()
 	a := &attempt{run: r, manner: m, heardAt: co.Now(), unsent: r.all.divide(desc.Span, co.host.RangeEnd)}
-	a.id = intent.Attempt{Home: desc.ID, Start: desc.Span.Start, Recovery: desc.Generation.Recovery(), Term: co.Term, Serial: co.serial}
+	a.id = intent.Attempt{Home: desc.ID, Start: desc.Span.Start, Era: desc.Generation.Era(), Term: co.Term, Serial: co.serial}
 	for i, p := range slices.Backward(a.unsent) {
 		if last := i == len(a.unsent)-1; desc.Span.Contains(p.first()) && (last || m != inOrder) {
 			a.own, a.ownIsLast, a.unsent = p, last, slices.Delete(a.unsent, i, i+1)
@@ -327,7 +327,7 @@ func (co *coordinator) close() {
 func (co *coordinator) answer(req *wire.Request) wire.Response {
 	ask, _ := intent.DecodeAsk(req.Value)
 	desc, id := co.Desc(), ask.Attempt
-	replaces := desc.Generation.Recovery() > id.Recovery && desc.Span.Contains([]byte(id.Start))
+	replaces := desc.Generation.Era() > id.Era && desc.Span.Contains([]byte(id.Start))
 	switch {
 	case co.State.Transactions().Committed(ask.Ticket):
 		return wire.Response{Value: intent.Resolve{Commit: []intent.Ticket{ask.Ticket}}.Encode()}

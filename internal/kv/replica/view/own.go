@@ -27,9 +27,12 @@ type Settings struct {
 	DiskFull    bool
 	LowReserve  bool // The full disk has used half of its reserve as well.
 
+	HastyMerges bool // Ranges merge whatever their size and use. Only the simulator sets it.
+
 	LogScrubBytesPerS int64 // The pace at which the log's files are checked. Zero means never.
 
 	Recovered ranges.Recovery // The last recovery that ran to its end.
+	Members   []ranges.NodeID // Those that may be up.
 
 	// ClusterVersion says which formats a replica may begin to use. It may be behind that of
 	// other nodes, so it must never decide how an entry or a snapshot is read or applied.

@@ -12,21 +12,21 @@ import (
 
 // An Attempt is one try of one leader at committing a transaction. The range that it leads is the attempt's home.
 type Attempt struct {
-	Home     ranges.RangeID
-	Start    string          // The home's first key, which no split takes from it.
-	Recovery ranges.Recovery // The last that has rebuilt the home's keys.
-	Term     ranges.Term
-	Serial   uint64
+	Home   ranges.RangeID
+	Start  string     // The home's first key, which no split takes from it.
+	Era    ranges.Era // The home's.
+	Term   ranges.Term
+	Serial uint64
 }
 
 func (a *Attempt) append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(b, a.Home), a.Start)
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, a.Recovery), a.Term), a.Serial)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, a.Era), a.Term), a.Serial)
 }
 
 func readAttempt(r *codec.Reader) Attempt {
 	return Attempt{
-		Home: codec.Uint[ranges.RangeID](r), Start: string(r.Bytes()), Recovery: codec.Uint[ranges.Recovery](r),
+		Home: codec.Uint[ranges.RangeID](r), Start: string(r.Bytes()), Era: codec.Uint[ranges.Era](r),
 		Term: codec.Uint[ranges.Term](r), Serial: codec.Uint[uint64](r),
 	}
 }

@@ -1,0 +1,88 @@
+package merge
+
+import (
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// right is what a leader remembers while its range is the right one of a merge. A new leader needs none of it.
+type right struct {
+	calling bool
+	heard   *standing // The answer to the last call, until Drive acts on it.
+
+	reading *reading // Of the frozen range.
+	callAt  clock.Time
+	outcome ranges.Index // The End, or the Freeze that thaws.
+}
+
+// Begin asks the range that starts at leftStart whether it would merge with this one, and freezes this one if so.
+// So a neighbour that is down or unwilling costs the range nothing.
+func (m *Merger) Begin(leftStart string, today clock.Date) error {
+	if today < m.State.Edges().KeepUntil && !m.Settings.HastyMerges {
+		return ErrKept
+	} else if err := m.check(0); err != nil {
+		return err
+	} else if m.right.calling || m.right.heard != nil {
+		return errChanging
+	}
+	m.call(leftStart, offer{})
+	return nil
+}
+
+func (m *Merger) call(key string, o offer) {
+	o.right, o.recovered, o.weight = m.Desc(), m.Settings.Recovered, m.weight()
+	m.right.calling = true
+	m.host.Call(wire.Request{Op: wire.Merge, Key: []byte(key), Value: o.encode()}, view.NoticeAfter, func(resp wire.Response) {
+		m.right.calling = false
+		if s, ok := decodeStanding(&resp); ok {
+			m.right.heard = &s
+		}
+	})
+}
+
+func (m *Merger) driveRight() {
+	r, freeze := &m.right, m.State.Edges().Freeze
+	heard := r.heard
+	r.heard = nil
+	switch {
+	case r.calling || m.State.Applied < r.outcome:
+	case freeze.Left == 0:
+		if heard != nil && heard.willing && m.left == nil && m.State.Applied == m.Last && m.check(0) == nil {
+			m.hold(statemachine.Freeze{LeftStart: heard.Desc.Span.Start, Left: heard.Desc.Generation}.Encode())
+		}
+	case r.reading == nil:
+		r.reading = m.read()
+	case !r.reading.done:
+	case heard == nil || !m.conclude(heard, freeze):
+		if m.Due(r.callAt) {
+			m.offer(freeze.LeftStart, freeze)
+		}
+	}
+}
+
+// conclude acts on the answer to an offer, unless that leaves it undecided.
+func (m *Merger) conclude(heard *standing, freeze statemachine.Freeze) (acted bool) {
+	switch heard.verdictOn(m.Desc(), freeze.Left) {
+	case undecided:
+		return false
+	case askNext:
+		m.offer(heard.Desc.Span.End, freeze)
+	case taken:
+		m.right = right{outcome: m.host.Propose(statemachine.End{Successor: heard.Route}.Encode())}
+	case declined:
+		m.right = right{outcome: m.host.Propose(statemachine.Freeze{}.Encode())}
+	}
+	return true
+}
+
+func (m *Merger) offer(key string, freeze statemachine.Freeze) {
+	o := offer{left: freeze.Left, withdrawn: m.right.reading.tooLarge, endEra: m.State.Edges().EndEra, gate: m.State.Access.Gate}
+	if !o.withdrawn {
+		o.pairs = m.right.reading.pairs
+	}
+	m.right.callAt = m.Now().Add(view.LostAfter)
+	m.call(key, o)
+}

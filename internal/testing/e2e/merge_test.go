@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+)
+
+// Keys are written in order and expire, but for a few. The ranges that they leave merge once they have forgotten their writes, after a minute.
+//
+//gate:race
+func TestTheNumberOfRangesFollowsTheLiveData(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 4})
+	c.run("set", "range-size", "64KiB")
+	c.run("split", "z")
+	writer, lasting := c.dial(c.Nodes()...), dataset{}
+	for i := range 600 {
+		key := fmt.Sprintf("q/%04d", i)
+		check(t, writer.PutWithTTL(testContext(t), []byte(key), make([]byte, 4000), 20*time.Second))
+		if i%10 == 0 {
+			lasting[key+"/count"] = fmt.Sprint(i)
+		}
+	}
+	c.store(lasting)
+	awaitRanges := func(enough func(int) bool) (n int) {
+		t.Helper()
+		eventually(t, func() error {
+			n = c.status().Ranges
+			if !enough(n) {
+				return fmt.Errorf("there are %d ranges: %+v", n, c.ranges())
+			}
+			return nil
+		})
+		return n
+	}
+	most := awaitRanges(func(n int) bool { return n >= 20 })
+
+	ctx, stop := context.WithCancel(t.Context())
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer stop()
+	reader := c.dial(c.Nodes()...)
+	reading.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			for key, want := range lasting {
+				if got, _, err := reader.Get(ctx, []byte(key)); err == nil && string(got) != want {
+					t.Errorf("%s is %q, and should be %q", key, got, want)
+					return
+				}
+			}
+		}
+	})
+	time.Sleep(time.Minute)
+	awaitRanges(func(n int) bool { return n < most })
+	c.Node(1).Kill()
+	c.startNodes(c.Node(1))
+	url := "file://" + t.TempDir()
+	c.run("backup", "--to", url)
+	eventually(t, func() error {
+		list := c.ranges()
+		for i, right := range list[1:] {
+			if right.Start != "z" && max(list[i].ReadsPerS, right.ReadsPerS) < 625 {
+				return fmt.Errorf("neither %+v nor %+v is too busy to merge", list[i], right)
+			}
+		}
+		return nil
+	})
+	stop()
+	awaitRanges(func(n int) bool { return n == 2 })
+
+	// The writer still has the routes of ranges that have ended.
+	for key := range lasting {
+		n, err := writer.Increment(testContext(t), []byte(key), 0)
+		if err != nil || fmt.Sprint(n) != lasting[key] {
+			t.Fatalf("%s is %d, and should be %s: %v", key, n, lasting[key], err)
+		}
+	}
+	c.Kill()
+	c.startNodes(c.Nodes()...)
+	c.wait("--even")
+	c.contents().mustEqual(t, lasting)
+	c.sound()
+	if list := c.ranges(); len(list) != 2 || list[1].Start != "z" {
+		t.Errorf("the split that was asked for has not lasted: %+v", list)
+	}
+	single := c.another(localcluster.Options{Nodes: 1})
+	single.run("restore", "--from", url)
+	single.contents().mustEqual(t, lasting)
+}
