@@ -61,6 +61,7 @@ Written by `go run ./tools/journal`.
 - [Thousands of clients on starved nodes](decisions/many-clients.md)
 - [A client with many busy connections](decisions/many-connections.md)
 - [Figures that can be trusted](decisions/measuring.md)
+- [Small ranges merge](decisions/merges.md)
 - [Sending in rounds when CPU is short](decisions/metronome.md)
 - [Moving data: tables, batches, or files](decisions/moving-data.md)
 - [Names, containers and typed input](decisions/names-and-containers.md)
