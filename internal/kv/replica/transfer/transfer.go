@@ -161,6 +161,9 @@ func (t *Transfer) Evict() { t.evicts = true }
 
 func (t *Transfer) enterPhase(next phase) {
 	t.phase, t.deadline = next, t.Now().Add(phaseLimit[next])
+	if next == sent { // A busy successor needs several round trips. To give up sooner would cost the range an election.
+		t.deadline = t.deadline.Add(min(6*t.Follower(t.to).Peer.Lateness(), phaseLimit[preparing]))
+	}
 }
 
 func (t *Transfer) end() { t.phase, t.to, t.deadline, t.evicts = none, 0, 0, false }
