@@ -15,6 +15,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -150,6 +151,9 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 		}
 		f.allowed = n.lost > 0 || allowed > 0
 		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath<<w.doublings))
+		if mutant.On("weights-have-no-budget") {
+			f.spare, f.ample = 1, f.room
+		}
 		n.weigh(now, elapsed, f)
 		spare -= n.lost - was
 		switch {

@@ -18,7 +18,7 @@ func TestTableMatchesTheSource(t *testing.T) {
 		if b.Description == "" || len(b.Breaks) == 0 || b.Script+b.Faults == "" {
 			t.Errorf("%s needs a description, `Breaks: PROMISE...`, and `Script: NAME` or `Faults: FAULT,...`", b.Name)
 		}
-		if _, err := os.Stat("../sim/testdata/scripts/" + b.Script); err != nil {
+		if _, err := os.Stat("../sim/testdata/scripts/" + b.Script); err != nil && !strings.HasPrefix(b.Script, "Test") {
 			t.Errorf("%s: %v", b.Name, err)
 		}
 	}

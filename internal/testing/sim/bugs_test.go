@@ -15,6 +15,8 @@ import (
 
 var tryBugs = flag.Bool("bugs", false, "run TestDeliberateBugs, which builds the simulator again")
 
+var failedScript = regexp.MustCompile(`--- FAIL: (TestScripts/)?`)
+
 var violation = regexp.MustCompile(`([a-z-]+) broken at .*`)
 
 // TestDeliberateBugs shows that the scripts can fail. It puts each kept bug back in turn, and
@@ -49,7 +51,10 @@ func TestDeliberateBugs(t *testing.T) {
 
 // runScriptsWith runs the scripts that match a pattern, with b put back.
 func runScriptsWith(b keptbug.Bug, binary, pattern string) string {
-	cmd := exec.Command(binary, "-test.run=TestScripts/"+pattern)
+	if !strings.HasPrefix(pattern, "^Test") { // A scene in which work costs CPU is a test of its own.
+		pattern = "TestScripts/" + pattern
+	}
+	cmd := exec.Command(binary, "-test.run="+pattern)
 	cmd.Env = append(os.Environ(), b.Env())
 	output, _ := cmd.CombinedOutput() // It is meant to fail.
 	return string(output)
@@ -57,7 +62,7 @@ func runScriptsWith(b keptbug.Bug, binary, pattern string) string {
 
 // catches describes the scripts in a test's output that failed as b says.
 func catches(b keptbug.Bug, output string) (caught []string) {
-	for _, failure := range strings.Split(output, "--- FAIL: TestScripts/")[1:] {
+	for _, failure := range failedScript.Split(output, -1)[1:] {
 		script, _, _ := strings.Cut(failure, " ")
 		if match := violation.FindStringSubmatch(failure); match != nil && slices.Contains(b.Breaks, match[1]) {
 			caught = append(caught, script+": "+match[0])

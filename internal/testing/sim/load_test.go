@@ -61,6 +61,8 @@ type openLoad struct {
 	requests []*timedRequest
 	open     int
 
+	tenures map[ranges.RangeID]tenure // Nil unless heirs are cold.
+
 	slow       map[ranges.NodeID]bool
 	calledSlow int
 }
@@ -154,6 +156,7 @@ func (l *openLoad) next() {
 	if c.chance(writeShare) {
 		req.Op, req.Value = wire.Put, fmt.Append(nil, "v", len(l.requests))
 	}
+	l.chargeMiss(&req)
 	cl, r := l.idleClient(), &timedRequest{sent: c.now}
 	l.requests = append(l.requests, r)
 	l.open++
