@@ -30,4 +30,6 @@ In 91053976, with memory short, a node that had just woken from a pause refused 
 It goes by that clock in noticing a stall, so it asked for support for 5 s more, and one follower that had missed an append could not make a majority. That is [mended](slow-clock-hides-a-leaders-trouble.md).
 The three seeds that failed at `292dc0cd` are [mended](../decisions/behind-or-stuck.md#three-seeds-that-failed-by-silence).
 
+**With five replicas,** one of 3,300 seeds had a leader that two followers ignored and one acknowledged, while the fourth had a stalled disk. That one counted toward its majority, so it stayed. It is mended: `stalled_voter_of_five_keeps_no_ignored_leader`.
+
 **Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.

@@ -104,6 +104,8 @@ func (j *Judge) mayMissAMajority() bool {
 	for i := range j.Followers {
 		if peer := j.Followers[i].Peer; !peer.Live() || j.Followers[i].Disowns() {
 			unreached, heard = unreached+1, heard || peer.HeardLately(j.Now())
+		} else if j.Ignores(&j.Followers[i]) {
+			unreached++
 		} else if !peer.Stalled() {
 			working++
 		}
