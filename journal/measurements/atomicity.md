@@ -3,7 +3,7 @@
     go test ./internal/testing/e2e -run xxx -bench 'Commit|Atomicity' -benchtime 700ms
 
 Three nodes of 512 MiB and their callers shared four cores, with data in memory-backed files unless it says disk. Keys are uneven. Release 0.2.0 and `0798bd4c` ran in turn, three times.
-**Other work took all of the machine's cores during the second run of this build, the start of the third of 0.2.0, and the end of the last.** Those are shown all the same. In that last stretch, at a load average of 500, every call failed for the half minute that was left.
+**Other work took all of the machine's cores during the second run of this build, the start of the third of 0.2.0, and the end of the last.** Those are shown all the same. In that last stretch, at a load average of 500, every call failed for the half minute that was left. The largest commands and the hot key were run again once it had passed, and nothing failed.
 
 ## Commands on several keys
 Commands a second. † marks a run in which some ran out of time.
@@ -65,6 +65,10 @@ The first form asked for no open call at all, and gave 2.46 and 2.52. Resolves t
 ## Scripts on one key
 48 callers ran a rate limiter's script, which increments its key and asks for its time to live. It made 0.31 to 0.44 times as many calls as `INCR`, since each batch waited for a read of that time.
 With it carried from batch to batch, four runs in 30 ranges gave 0.41 to 0.54, and the three above 0.49, 0.46 and 0.49.
+
+## Plain calls
+A range without transactions pays a few tests for nil. The store's benchmarks, at the commit that added transactions and the one before, were too noisy here to show whether that is within 3%:
+a hot get took 65 to 104 ns against 83 to 91, and a cold write 29 to 40 µs against 29 to 33, in four runs each.
 
 ## A pipeline's order across keys
 Committing a run of pipelined writes together was to be kept if it cost under a fifth of the rate. `MULTI` around the pipeline is that very transaction, so it stood in for it. Pipelines a second, from 8 callers in 30 ranges:
