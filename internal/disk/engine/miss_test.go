@@ -63,4 +63,5 @@ func BenchmarkMiss(b *testing.B) {
 	db.WarmNow(l.space, ranges.Span{}, false)
 	b.Logf("listing takes %v for each key", (cpuTime()-cpu)/time.Duration(keys))
 	run("listed-get", get)
+	run("listed-warm570", func(first int) { db.WarmNow(l.space, from(first), true) })
 }

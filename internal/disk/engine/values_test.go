@@ -102,7 +102,7 @@ func TestAListedPlaceIsNeverStale(t *testing.T) {
 					t.Errorf("key %d is %.9q (%v) after version %d was written", k, value, err, least)
 				}
 				if n%100 == 0 {
-					db.WarmNow(1, Everything, false)
+					db.WarmNow(1, Everything, n%1000 == 0)
 				}
 			}
 		})

@@ -23,9 +23,9 @@ const (
 
 	// warmRestFactor keeps warming to a quarter of a core, and of the time of one disk read. But on a busy
 	// machine most of its time is waits for a core, and the misses cost more. So it never rests
-	// below so many pages a second, which is about 60,000 rows, or a million keys without theirs.
+	// below so many pages a second, which is about 100,000 rows, or a million keys without theirs.
 	warmRestFactor   = 3
-	leastFilledPages = 250
+	leastFilledPages = 400
 	leastListedPages = 4000
 )
 
@@ -148,7 +148,7 @@ func (db *DB) coolStart(space Space, span ranges.Span) (next string, more bool) 
 	page, first := db.firstPage(space, span)
 	if page != nil && db.enter() == nil {
 		defer db.leave()
-		db.eachListed(page, first, func(key rowcache.Key) bool { db.rows.Spare(key); return true })
+		db.eachListed(page, first, func(key rowcache.Key, _ keyindex.Place) bool { db.rows.Spare(key); return true })
 		if db.keys.Full() {
 			db.keys.Forget(uint32(space), first)
 		}
@@ -177,13 +177,13 @@ func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, 
 		return "", false
 	}
 	defer db.leave()
-	listed, first := db.firstPage(space, span)
-	if listed != nil && (!rows || db.eachListed(listed, first, db.rows.Keep)) {
-		return first.End, first.End != span.End
-	}
 	values, buf := db.newValueReader(), buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	o, largeInARow := *db.queue.overlay.Load(), 0
+	listed, first := db.firstPage(space, span)
+	if listed != nil && (!rows || values.fillListed(o, listed, first, buf)) {
+		return first.End, first.End != span.End
+	}
 	next, err := db.listPage(o, space, first, func(it *pebble.Iterator) (bool, error) {
 		if lazy := it.LazyValue(); lazy.Len() > SmallValueBytes {
 			largeInARow++
@@ -202,14 +202,39 @@ func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, 
 	return next, err == nil && next != span.End && largeInARow < shortScanKeys
 }
 
+// fillListed caches the rows that page lists within span, unless it lacks the places of so many that
+// an iterator would be cheaper. The page must have been found after o was loaded.
+func (r valueReader) fillListed(o overlay, page *keyindex.Page, span ranges.Span, buf *[]byte) (done bool) {
+	const mostSearches = 8
+	db, searches := r.db, 0
+	return db.eachListed(page, span, func(key rowcache.Key, at keyindex.Place) bool {
+		if db.rows.Keep(key) || o.find(key) != nil {
+			return true
+		}
+		value, found := r.appendFrom(at, (*buf)[:0])
+		if !found {
+			var err error
+			value, found, err = r.stored(key, o.open(), value)
+			if err != nil {
+				_ = db.noteDamage(err)
+				return false
+			}
+			searches++
+		}
+		*buf = value
+		db.fillRow(o.open(), key, value, found)
+		return searches < mostSearches
+	})
+}
+
 // eachListed reports whether f returns true for the rows of all the keys that page lists within span.
-func (db *DB) eachListed(page *keyindex.Page, span ranges.Span, f func(rowcache.Key) bool) (all bool) {
+func (db *DB) eachListed(page *keyindex.Page, span ranges.Span, f func(rowcache.Key, keyindex.Place) bool) (all bool) {
 	l := listedKeys{page: page}
 	for l.at, _ = page.Search([]byte(span.Start)); l.at < page.Len() && span.Contains(page.Key(l.at)); l.at++ {
 		if l.at%rowcache.PrefetchKeys == 0 {
 			db.prefetchListed(l)
 		}
-		if !f(rowcache.KeyOf(page.Space, page.Key(l.at))) {
+		if !f(rowcache.KeyOf(page.Space, page.Key(l.at)), page.Place(l.at)) {
 			return false
 		}
 	}
