@@ -12,7 +12,7 @@ import (
 )
 
 // crowded opens a store that has the system range, and so many others.
-func crowded(t *testing.T, count int) (*lone, *Store) {
+func crowded(t *testing.T, count int, systemPeers ...ranges.NodeID) (*lone, *Store) {
 	l := newLone(t)
 	l.Engine = memengine.New()
 	var keys []string
@@ -21,7 +21,7 @@ func crowded(t *testing.T, count int) (*lone, *Store) {
 	}
 	parts, err := ranges.InitialDescriptor(ranges.FirstRange, 1).Split(keys, ranges.FirstRange+1)
 	l.must(err)
-	for _, desc := range append(parts, ranges.InitialDescriptor(ranges.SystemRange, 1)) {
+	for _, desc := range append(parts, ranges.InitialDescriptor(ranges.SystemRange, append(systemPeers, 1)...)) {
 		l.must(Bootstrap(l, desc))
 	}
 	s, err := l.open()
@@ -96,11 +96,7 @@ func TestALookAtArrearsVisitsAStretchAndCountsAll(t *testing.T) {
 }
 
 func TestNewsOfAThinPeerVisitsOnlyItsRanges(t *testing.T) {
-	l, _ := crowded(t, 600)
-	system := ranges.InitialDescriptor(ranges.SystemRange, 1, 7)
-	l.must(Bootstrap(l, system))
-	s, err := l.open()
-	l.must(err)
+	_, s := crowded(t, 600, 7)
 	s.node.Peers.Concern(7, ranges.FirstRange) // It has moved away.
 	var visited []ranges.RangeID
 	for _, peer := range []ranges.NodeID{7, 8} {

@@ -115,6 +115,7 @@ func Kinds() []Kind {
 	thousand := grow
 	thousand.Run, thousand.Nodes, thousand.NodesEnd, thousand.Before = "thousand", 144, 240, 30*time.Second
 	thousand.Ranges, thousand.Bytes, thousand.Rates = 240_000, 1600*mb, workload.Rates{Writes: 24_000, Reads: 90_000}
+	thousand.NodeFlags = []string{"--memory", "768MiB"} // Any node may come to plan.
 	thousand.Settings = map[string]string{"log-retention": "32MiB", "split-by-load": "false"}
 
 	shrink := grow
