@@ -49,6 +49,8 @@ func (s *summer) Send(_ ranges.NodeID, m *wire.Message) {
 	}
 }
 
+func (*summer) Unsent(ranges.NodeID) int { return 0 }
+
 func (s *summer) answer(v *third) error {
 	if v.sum == nil {
 		return errors.New("the replica has not asked")
