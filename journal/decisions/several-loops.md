@@ -21,7 +21,7 @@ Only the second was built, so the first column is reasoning. What decided it is 
 
 ## The design
 - A loop makes a whole round. It reads each socket that no other is reading, claims each shard that has work and is free, starts a sync if none is under way, and sends on each link that no other is sending on.
-- The first loop alone waits for input. A spare one begins a round whenever the first is in one and none has begun for 500 µs. Spares keep watch only for 20 ms after a long round.
+- The first loop alone waits for input. A spare one begins a round whenever the first is in one and none has begun for 500 µs. Spares keep watch only for 20 ms after a long round. ([That watch was dear, and is gone](staying-awake.md).)
 - Whatever concerns the whole store runs alone, between steps: births, removals, heartbeats, the log's upkeep, and orders. So that code has no locks. What can wait is gathered for 25 ms.
   While some loop has been in one step for over 500 µs, the others put this off, for up to 50 ms.
 

@@ -21,4 +21,4 @@ Three nodes and their load on four cores of a busy machine, with 2,000 ranges an
 | Until 300 µs | 1.47, 7.8 | 2.03 | 0.37 | 15,100 |
 | Until 500 µs | 1.50, 6.1 | 1.99 | 0.39 | 14,700 |
 
-The budget gains nothing on a node that keeps up, and was not measured on a starved one. Nor were the 200 µs that were chosen, or the lone caller's gap. Background work that yields was not built.
+The budget gains nothing on a node that keeps up, and was not measured on a starved one. Nor were the 200 µs that were chosen, or the lone caller's gap. The rule for rests was [later replaced](staying-awake.md).

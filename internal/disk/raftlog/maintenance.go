@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Filler is synced in steps this small, so that the log's own sync never
+	// Filler goes to the disk in steps this small, so that the log's own sync never
 	// queues behind much.
 	fillStepBytes = 256 << 10
 

@@ -251,7 +251,7 @@ func readBodies(f file, b []byte, distance Position, check func(sectors []byte, 
 	return nil
 }
 
-// fill writes filler over a stretch of f, and syncs after each step. In format 2 that is zeros.
+// fill writes filler over a stretch of f, a step at a time, and syncs it. In format 2 that is zeros.
 // Blocks that fallocate had only reserved would still change metadata at their first sync.
 func (s salt) fill(f file, from, to, stepBytes int64) error {
 	step := make([]byte, min(to-from, stepBytes))
@@ -260,7 +260,13 @@ func (s salt) fill(f file, from, to, stepBytes int64) error {
 		for at := 0; at < len(step) && f.number.stamped(); at += sectorBytes {
 			s.stamper(f.number).put(step[at:], int((from+int64(at))/sectorBytes), nil, stamp{})
 		}
-		if err := writeSynced(f, step, from); err != nil {
+		if from+stepBytes >= to {
+			return writeSynced(f, step, from)
+		}
+		if _, err := f.WriteAt(step, from); err != nil {
+			return err
+		}
+		if err := writeBack(f.File, from, stepBytes); err != nil {
 			return err
 		}
 	}
