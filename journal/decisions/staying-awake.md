@@ -54,10 +54,9 @@ Times are in ms. Sleeps of threads and writes to the disk are in thousands a sec
 4. **The loop keeps its processor while it waits.** The runtime's monitor took it away every 10 ms, and then woke fifty times. That was a quarter of all switches on four crowded cores, but **gained nothing that shows above.**
    A loop that the runtime's poller had woken also left nobody to watch clients' sockets, for up to 10 ms. That would explain a lone caller's p99 of 15 ms on 18 nodes.
 5. **The loop rests by how fast input comes.** Where a send takes 20 µs, a lone caller's rounds had passed for busy ones. At 2,000 writes a second CPU did not change. The lone caller's gain was lost in noise.
-6. **The gap between syncs may reach 1.4 ms on a disk that takes long.** A fast disk keeps about 0.9, since [callers who wait lose by more](../measurements/cpu-budget.md). Only the fixed 1.4 below was measured.
-7. **The journal of records is folded only once that pays.** Under `peak` with 8,000 ranges a fold was half of the committer's work in one profile, with 140,000 records for 8 MB. The next had 102,000 for 34 MB. It can take 24 MB more of the heap.
+6. **The journal of records is folded only once that pays.** Under `peak` with 8,000 ranges a fold was half of the committer's work in one profile, with 140,000 records for 8 MB. The next had 102,000 for 34 MB. It can take 24 MB more of the heap.
 
-## The second run: with all but the sixth
+## The second run: with those changes
 | | Six nodes: CPU | Write p50; p99 | Read p99 | Moves: write p50; p99 | Read p99 | Ten nodes: CPU | Write p50; p99 | Read p99 |
 |---|---|---|---|---|---|---|---|---|
 | `3d818291` | 30.3 | 2.93; 5.3 | 2.8 | 5.25; 16.0 | 5.3 | 45.2 | 3.26; 8.2 | 3.6 |
@@ -70,6 +69,8 @@ Times are in ms. Sleeps of threads and writes to the disk are in thousands a sec
 | The last three together | **26.2** | 3.62; 6.2 | 3.1 | 5.02; 14.5 | 5.3 | 44.7 | 3.77; 10.1 | 4.5 |
 
 - **The last row meets the target for CPU, at 0.81, and was not kept.** It pays with a quarter more of the median write and a third more of the median read.
+- **Syncs 1.4 ms apart look better wherever the disk is short of requests.** A rule that allows that only after slow syncs was written, and held back: with it seed 1 of the simulator's growth fails, as the hot range saturates a weak node.
+  One seed in 16 fails both with and without it.
 - A yield may be a little better for p99. But it gives up storage's fair share, which matters on a machine with no idle core, and that was not tried.
 - **These are median seconds. The pooled write p99 was 65 ms during the moves, and 20 after them,** while that of reads was 5.8 and 3.8. The first run had 48 after them. The cause was not found here.
 
