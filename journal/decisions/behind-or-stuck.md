@@ -44,4 +44,4 @@ A seed is redrawn by any change, so that these pass proves nothing. Each cause h
 3,000 new seeds passed before the last step of the first table. None of this was measured on real nodes.
 
 ## Left
-A node of 0.2.0 sends no count, and none is sent until the upgrade is finished. Until then only answers to probes show progress, which is about as good as before. Queues still drop messages: followers do not yet grant credit.
+A node of 0.2.0 sends no count, and none is sent until the upgrade is finished. Until then only answers to probes show progress, which is about as good as before. [Credit](followers-grant-credit.md) and [one state for each link](link-states.md) came later.

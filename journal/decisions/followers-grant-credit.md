@@ -29,12 +29,16 @@ as the columns say. Figures are the small writes' p50 and p99 in ms, over 6 s.
 | Credit, and a second connection | 1.1, 3.1 | 1.5, 13.1 | 17.4, 97 |
 | **That connection paced** | 0.8, 3.5 | 1.0, 10.8 | 5.6, 34 |
 
-**A second connection alone was a wrong guess:** the queue is in the link, and more connections fill it sooner. The aim of 10 times the p99 without large values is missed, or at best just met: it is 10 to 18 times.
-Clients' large writes and the answers to their reads are not paced, and cross the same links. With 64 ranges, a few in a hundred small writes also follow a large one in their own range's log.
+**A second connection alone was a wrong guess:** the queue is in the link, and more connections fill it sooner. That left p99 at 10 to 18 times the one without large values, where the aim is 10.
+Clients' large writes and the answers to their reads cross the same links, so they are paced too, unless the round trip is over 2 ms. In two alternating pairs of runs of 8 s, p99 went from 31 and 31 ms to **17 and 19, which is 6 times.**
+The first 3 s of large values had 97 to 117 ms before, and 28 to 55 after. With no limit on the links, the same cores moved 268 large values a second before, and 313 after, in one pair. With 64 ranges, a few in a hundred small writes also follow a large one in their own range's log.
 In both runs before, one node was called slow and led nothing. A link that queues each connection apart was not tried, since the kernel had none.
 
 ## What went, and what it costs
 Gone are `calls.outruns` with its share and its counter, `PeerConfig.RaftBytes`, and the dropping of appends at both ends. Until an upgrade is finished a follower still drops them, since a leader of 0.2.0 knows no credit.
 A link drops messages only once 64 MiB wait, which takes a peer that reads nothing.
 
-While any peer is in trouble, bulk goes with Raft's other messages, because only that connection falls back to small packets. A burst from rest has 1 MiB for its first round trip.
+Until a link [has carried a large probe](link-states.md), bulk goes with Raft's other messages, because only that connection falls back to small packets. A burst from rest has 1 MiB for its first round trip.
+
+Credit first failed one seed of the simulator's growth, with a request of 1.2 s. It had only redrawn that: the planner passed a hot range from one weak node to another. Such a range goes to the least busy voter.
+With `HasCredit` always true, two of the store's tests of credit fail.

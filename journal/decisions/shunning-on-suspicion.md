@@ -100,3 +100,5 @@ Two kept bugs escaped their scripts once shunning began earlier. Those scripts s
 ## What is left
 - A node that is starved badly enough costs as much as a dead one, and about 0.3 s more. A stall of 0.5 s would need rounds of bounded length.
 - We have not compared the old and the new measure in a growth on many machines as they come. The new one convicts sooner, so it may delay "even" further.
+
+[One state for each link](link-states.md) has since replaced the scores, shunning and pardons.

@@ -201,3 +201,5 @@ On twelve busy machines of 4 cores, [most nodes were called slow at once](../mea
 three times in a row, 23 s apart, each time while it was getting its 1,458 leaders back. `127170b` also called nodes slow while it made the ranges, 14 times against 11 in one pair of runs. Eight idle nodes did not reproduce it.
 
 The rule [became more eager](shunning-on-suspicion.md) just before those runs, and the two rules have not been compared on many machines. That is the next thing to measure.
+
+[One state for each link](link-states.md) has since replaced the scores, shunning and pardons.

@@ -207,3 +207,19 @@ func TestProbesFollowTrafficAndDoNotGrowWithPeers(t *testing.T) {
 		t.Errorf("4 busy peers get %d probes a second, 80 get %d, and 4 quiet ones %d", few, many, quiet)
 	}
 }
+
+func TestPeersThatShareLittleAreNotMost(t *testing.T) {
+	for shared, want := range map[int]bool{5: false, 100: true} {
+		var tracker Tracker
+		for i := range 5 {
+			p := &Peer{shared: 100}
+			if i < 3 {
+				p.shared, p.deposes = shared, true
+			}
+			tracker.links = append(tracker.links, p)
+		}
+		if got := tracker.Deposed(); got != want {
+			t.Errorf("with three of five peers that share %d ranges each, deposed is %v", shared, got)
+		}
+	}
+}
