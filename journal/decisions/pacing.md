@@ -139,6 +139,8 @@ The node that was called slow was 11 to 247 ms late.
 | Up to 100 ms | All of it is divided, down to a quarter |
 | Over 50 ms for 10 s, or the node's own lag is | Back at 38, and streams stop yielding their core |
 
+What cores add also goes while the mean sync takes over 2.5 ms, with each counted for as long as it took. The median had not seen [a run whose write p99 rose sevenfold](small-moves.md#on-an-idle-machine). Only a unit test shows this at work.
+
 | Not chosen | Why |
 |---|---|
 | Have a leader refuse moves while it lags | A second pace beside the first, and one that stops in a lasting overload |

@@ -20,6 +20,7 @@ const (
 	Sync       Signal = iota // One write and sync of the Raft log.
 	Transit                  // A chunk's round trip, less the shortest that its connection has had.
 	TransitOut               // The same of a chunk that this node has sent, as its receiver tells it.
+	SyncByTime               // Not a median, and not observed: the mean of Sync, if each counts for as long as it took.
 	signals
 )
 
@@ -64,6 +65,19 @@ func (m *Meter) Take() (medians Delays) {
 			i--
 		}
 		medians[s] = upperBound(i)
+		if Signal(s) == Sync {
+			medians[SyncByTime] = meanByTime(counts[:])
+		}
 	}
 	return medians
+}
+
+// meanByTime shows a stall as writes feel it. It is one sync among hundreds, but all that arrive meanwhile wait for it.
+func meanByTime(counts []int) time.Duration {
+	var sum, squares float64
+	for i, n := range counts {
+		d := float64(upperBound(i))
+		sum, squares = sum+float64(n)*d, squares+float64(n)*d*d
+	}
+	return time.Duration(squares / sum)
 }

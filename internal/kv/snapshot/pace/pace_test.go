@@ -291,3 +291,20 @@ func TestCoresAddSmallSnapshotsOnlyWhileVotersArePrompt(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatStallsTakesBackWhatCoresAdd(t *testing.T) {
+	for stall, want := range map[time.Duration]float64{5 * time.Millisecond: 54, 40 * time.Millisecond: steadySnapshots} {
+		var c Controller
+		var m Meter
+		for range 20 {
+			for range 200 {
+				m.Observe(Sync, time.Millisecond)
+			}
+			m.Observe(Sync, stall)
+			c.Step(Window{Load: busy, Cores: 4, Delays: m.Take()})
+		}
+		if got := c.Pace().Snapshots; got != want {
+			t.Errorf("%v a second with stalls of %v, want %v", got, stall, want)
+		}
+	}
+}
