@@ -47,7 +47,9 @@ Nor were the dials. Each node there has all 240 on its join list, and a start as
 - **That the window should start small.** Three tests of the balance then failed, so it starts full.
 - **That a planner began when it was started.** On a starved core it took 15 s to load the map, and so was past its wait for the surveys before any had come.
 
-## What is left
+## What was left
+[The next entry](a-planner-that-is-short-of-cpu.md) goes on from here.
+
 - **Each pass still goes through all members:** 6 ms of every 100 for 1,000 nodes. `status` counts all outages, and the heat map, a backup and a scan that skips unavailable ranges list all ranges.
 - **A million real ranges have not been cut.** Splits wait for the spreading and for their elections, and not for a node's lag. Elections have no limit on a node.
 - A planner is replaced whenever its node is a second late, which on a full machine was up to ten times in a run.

@@ -14,6 +14,7 @@ const walkedPerAdvance = 32
 
 // walks visits all replicas when something has happened to a node, a stretch at a time, so that no
 // turn takes longer for a store that holds more. The system range never waits for its place.
+// See journal/decisions/a-planner-that-is-short-of-cpu.md.
 type walks struct {
 	store *Store
 	open  []walk // At most one about each node.
