@@ -5,6 +5,7 @@ Written by `go run ./tools/journal`.
 ## Decisions
 - [A lost zone is waited for, and a growth goes on beside it](decisions/a-lost-zone.md)
 - [A planner for a million ranges, and moves that follow the CPU](decisions/a-planner-for-a-million.md)
+- [A planner that is short of CPU, and a million real ranges](decisions/a-planner-that-is-short-of-cpu.md)
 - [A watch outlives its leader, by the log](decisions/a-watch-outlives-its-leader.md)
 - [Admission control: credits](decisions/admission.md)
 - [A backup is one instant](decisions/backup-of-one-instant.md)
@@ -166,6 +167,7 @@ Written by `go run ./tools/journal`.
 ## Open bugs
 - [A bad block still costs its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
+- [A storm of elections ends slowly on nodes that are short of CPU (open)](bugs/election-storms-end-slowly.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
