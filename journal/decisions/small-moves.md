@@ -23,7 +23,7 @@ Each column is one run, and the second has all other changes between the two bui
 Two costs show only elsewhere.
 - **Each snapshot sealed a layer of writes, at both ends.** Pebble gets a hot key once for each layer. A snapshot's view takes the open layer's writes along instead.
   That nearly cost backups their last writes, since they froze one span's view for all spans. Only a view that is not cached may be used so.
-- **A sender opened each file of values, and read its index, for every range.** On cloud machines with ranges of 2.6 MB, reading those files was 40% of the sender's work. It uses the files that are open for clients' reads. That gain was not measured.
+- **A sender opened each file of values, and read its index, for every range.** On cloud machines with ranges of 2.6 MB, reading those files was 40% of the sender's work. It uses the files that are open for clients' reads. That share was 38 to 47% in the next run, in which too few files stayed open, and 31 to 35% in the one after.
 
 *Wrong guesses:* range tombstones took 0.1% of the old nodes' CPU, and no ingestion forces a flush, since its space is fresh. Most of the rise from 9.7 cores was not the moves' at all, but that of four more nodes.
 

@@ -308,3 +308,23 @@ func TestADiskThatStallsTakesBackWhatCoresAdd(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterThatIsOftenLateCostsAGrowthAFifthAtMost(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for _, usual := range []time.Duration{15 * time.Millisecond, 25 * time.Millisecond, 40 * time.Millisecond} {
+		const windows = 800
+		var c Controller
+		var lateness time.Duration
+		var sum float64
+		for i := range windows {
+			if i%8 == 0 {
+				lateness = time.Duration(rng.ExpFloat64() * float64(usual))
+			}
+			c.Step(Window{Load: busy, Lateness: lateness})
+			sum += c.Pace().Snapshots
+		}
+		if mean := sum / windows; mean < steadySnapshots*0.8 {
+			t.Errorf("%.1f snapshots a second at about %v", mean, usual)
+		}
+	}
+}
