@@ -53,6 +53,8 @@ Four nodes with `range-size` 1MiB took about 650 puts a second of ordered keys t
 At the rate of the first minute there would have been 636. The plateau is the minute and more for which a range keeps its sessions. None of 156,515 puts and 94,556 reads failed or was wrong, and no look at the status found a range unavailable.
 The slowest read of each 20 s was 11 to 15 ms before merges began, and 27 to 118 ms afterwards, on a crowded machine.
 
+In a second run, 2,500 ranges that expiry had emptied of all but 200 keys became 2 within 40 s, while a fifth node joined. Five backups and five runs of `verify` among those merges all succeeded, and `DBSIZE` was exact each time. The slowest read took 36 ms.
+
 A test with 4,000-byte values found an empty range that never merged. Its size was still put at 32 KB, since it took 17 changes to call for a scan. Fewer do now, if they may have freed 4 KiB.
 
 ## What it costs, and what is left
@@ -61,4 +63,4 @@ A test with 4,000-byte values found an empty range that never merged. Its size w
 - A small range between two large ones stays. So does one with a single key that has a long time to live.
 - While merges go on, `status` is seldom even, since some node has data to delete.
 - A recovery's replay of a log does not make a merged range. That matters only if all its copies are lost, and the files that were kept are from before its birth.
-- It has not run on many machines, or with more than a few hundred ranges merging.
+- It has not run on many machines, or with more than 2,500 ranges merging.
