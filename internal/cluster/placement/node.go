@@ -124,10 +124,13 @@ func (n *node) mustShed(system bool) bool {
 
 // transfersFull reports whether n has as many leadership transfers pending as balancing may give it. Each costs its loops a cold range.
 func (n *node) transfersFull() bool {
+	if n.Sick {
+		return n.transfers >= evictionDocket
+	}
 	return n.transfers >= transferDocket || n.Strained && n.transfers >= transferDocket/4
 }
 
-func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && now >= n.leadsFrom }
+func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && !n.Sick && now >= n.leadsFrom }
 
 // recovered notes that n's trouble has ended, and keeps leaders from it for a while.
 // If it had been given leaders again since its last trouble, and that was lately, it waits
