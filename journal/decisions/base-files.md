@@ -62,3 +62,6 @@ We guessed that the compaction's cost was Pebble's handing of each block to anot
 | 32; 16 | 1.5, 1.8 | 4.5, 5.0 |
 
 A get that misses reads a whole block. So a store stages blocks of 16 KiB only if its leaders' rows fit in memory, and the lowest level stays as it is.
+
+Real nodes on four cores, with files in memory, moved about 0.55 GB in ranges of 60 to 90 MB, beside 1,500 writes a second. In one run each, the streams at both ends took 7.1 s/GB at `a6d7991e`, and 5.2 at `254cb3a7`.
+Fresh pages took 2.8 and 1.7 more, and the first compaction comes on top. Both moved about 75 MB/s. So **a moved GB is about 11 CPU seconds by that sum, and 160 MB/s was not shown again.**
