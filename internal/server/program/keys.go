@@ -201,8 +201,8 @@ func (k *Keys) effects() (steps []wire.Step) {
 	for _, u := range k.order {
 		switch step := (wire.Step{Op: wire.Put, Key: u.key, Value: u.Value, Options: wire.Options{TTL: u.TTL}}); {
 		case !u.newValue && !u.newTTL:
-		case !u.Found:
-			steps = append(steps, wire.Step{Op: wire.DeleteIfPresent, Key: u.key})
+		case !u.Found: // This is a write even if the run itself made the key, so that a watch of it ends.
+			steps = append(steps, wire.Step{Op: wire.Delete, Key: u.key})
 		case !u.newValue:
 			steps = append(steps, wire.Step{Op: wire.Expire, Key: u.key, Options: step.Options})
 		case !u.newTTL:

@@ -112,6 +112,8 @@ func wantWatchesToNotice(c, other *client) {
 	for change, want := range map[string]string{
 		"GET y => '1'": "[OK]", "SETNX y 2 => 0": "[OK]", "DEL none => 0": "[OK]",
 		"SET y 1 => OK": "nil", "SET none 1 => OK\nDEL none => 1": "nil", "EXPIRE y 1000 => 1": "nil", "MSET a 1 y 1 => OK": "nil",
+		"MULTI => OK\nMSETNX none 1 => QUEUED\nDEL none => QUEUED\nEXEC => [1 1]":        "nil",
+		"MULTI => OK\nRENAME c none => QUEUED\nRENAME none c => QUEUED\nEXEC => [OK OK]": "nil",
 	} {
 		for _, queued := range []string{"SET a 1", "SET y 1", "RENAME c d"} {
 			c.script("MSET y 1 c 1 => OK\nWATCH none y => OK")
