@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -36,6 +37,12 @@ return {redis.sha1hex(''), redis.status_reply('FINE'), redis.error_reply('MINE b
 return {pcall(error, 'x') == false, select(2, xpcall(function() error({}) end, type)), select(2, pcall(function() return 7 end))}
 redis.call('SET', KEYS[1], 0.1) local a = redis.call('GET', KEYS[1]) redis.call('SET', KEYS[1], 1700000000123) return {a, redis.call('GETDEL', KEYS[1]), ARGV[1]}
 return {type(redis.call('GET', 'none')), redis.call('PING').ok, type(redis.pcall('NOSUCH').err), #redis.call('TIME')}
+local n = 1 local function add() n = n + 1 end pcall(redis.call, 'NOSUCH') add() return n
+local n = 1 local function get() return n end pcall(function() pcall(error, 'x') n = 2 error('y') end) n = n + 3 return get()
+local get pcall(function() local kept = 7 get = function() return kept end error('x') end) pcall(function() local other = 8 end) return get()
+return {{pcall(pcall, pcall, math.max, 1, 2)}, select('#', pcall(function() end)), (pcall(1)), {pcall(assert, false, 'mine')}}
+return {{double = 1.5}, {double = 0.1}, {big_number = '123'}, {map = {a = 1}}, {set = {a = true}}, {double = 'no'}}
+return {table.maxn({1, [1e9] = 1}), table.maxn({}), (pcall(string.char, 256)), string.char('065')}
 return redis.call('MULTI')
 return redis.call('EVAL', 'return 1', 0)
 return redis.call('GET', {})
@@ -53,7 +60,9 @@ return (`
 
 func wantTheLuaOfRedis(t *testing.T, c *client) {
 	theirs := startRedis(t)
-	for source := range strings.Lines(luaSamples) {
+	const reading, writing = "\nreturn redis.call('EXISTS', KEYS[1])", "\nreturn redis.call('DEL', KEYS[1]) -- no-writes"
+	flagged := []string{"#!lua" + writing, "#!lua flags=no-writes" + reading, "#!lua flags=allow-stale,no-writes" + writing}
+	for _, source := range slices.AppendSeq(flagged, strings.Lines(luaSamples)) {
 		for _, server := range []*client{c, theirs} {
 			server.sendRaw(encode("eval", source, "1", "lua", "arg"))
 		}

@@ -180,6 +180,9 @@ func evalWith(access Access) routine {
 		}
 		n, _ := parseInt(args[1])
 		within := &interpreter{keys: in.keys, access: min(access, in.access)}
+		if s.ReadOnly {
+			within.access = min(within.access, ReadOnly)
+		}
 		return s.Run(script.Env{Keys: args[2 : 2+n], Args: args[2+n:], RESP3: in.resp3, Host: in.keys, Call: func(args [][]byte) ([]byte, error) {
 			if strings.HasPrefix(string(lower(args[0])), "eval") {
 				return appendError(nil, errNotFromScript), nil

@@ -79,7 +79,7 @@ func (m *machine) openBase(base *lua.LTable) {
 		"unpack":       m.unpack,
 		"assert": func(l *lua.LState) int {
 			if !lua.LVAsBool(l.CheckAny(1)) {
-				l.RaiseError("%s", l.OptString(2, "assertion failed!"))
+				l.Error(lua.LString(l.OptString(2, "assertion failed!")), 0)
 			}
 			return l.GetTop()
 		},
@@ -106,11 +106,18 @@ func (m *machine) openBase(base *lua.LTable) {
 	})
 }
 
+// protectedCall makes its call on a stack of its own. At an error the library cuts every closure off from the
+// variables on the whole stack, also from those of the functions that go on.
 func (m *machine) protectedCall(l *lua.LState) int {
 	l.CheckAny(1)
-	err := l.PCall(l.GetTop()-1, lua.MultRet, nil)
+	inner := m.nextStack()
+	l.XMoveTo(inner, l.GetTop())
+	m.l, m.depth = inner, m.depth+1
+	err := inner.PCall(inner.GetTop()-1, lua.MultRet, nil)
+	m.l, m.depth = l, m.depth-1
 	if err == nil {
-		l.Insert(lua.LTrue, 1)
+		l.Push(lua.LTrue)
+		inner.XMoveTo(l, inner.GetTop())
 		return l.GetTop()
 	}
 	raised := raisedBy(err)
@@ -120,6 +127,22 @@ func (m *machine) protectedCall(l *lua.LState) int {
 	m.work(stepsPerLook / 8)
 	m.spend(len(lua.LVAsString(raised)))
 	return push(l, lua.LFalse, raised)
+}
+
+// nextStack returns an empty stack for one more protected call within those that are open. All but the first cost what they may grow to.
+func (m *machine) nextStack() *lua.LState {
+	if m.depth > m.deepest {
+		m.spend(maxStack * valueBytes / 3)
+		m.deepest = m.depth
+	}
+	if m.depth == len(m.stacks) {
+		stack, cancel := m.l.NewThread()
+		cancel()
+		stack.SetContext(m)
+		m.stacks = append(m.stacks, stack)
+	}
+	m.stacks[m.depth].SetTop(0)
+	return m.stacks[m.depth]
 }
 
 func raisedBy(err error) lua.LValue {
@@ -145,7 +168,15 @@ func (m *machine) unpack(l *lua.LState) int {
 func (m *machine) openTables(module *lua.LTable) {
 	m.module("table", map[string]lua.LGFunction{
 		"getn": original(module, "getn"),
-		"maxn": original(module, "maxn"),
+		"maxn": func(l *lua.LState) int {
+			var highest lua.LNumber
+			l.CheckTable(1).ForEach(func(key, _ lua.LValue) {
+				n, _ := key.(lua.LNumber)
+				highest = max(highest, n)
+			})
+			m.work(stepsPerLook)
+			return push(l, highest)
+		},
 		"sort": m.owning(m.sort),
 		"insert": m.owning(func(l *lua.LState) int {
 			t, value := l.CheckTable(1), l.CheckAny(max(l.GetTop(), 2))
@@ -197,7 +228,7 @@ func (m *machine) sort(l *lua.LState) int {
 		items[i] = t.RawGetInt(i + 1)
 	}
 	sort.Slice(items, func(i, j int) bool {
-		m.work(1)
+		m.work(m.instructionSteps())
 		if before == nil {
 			return l.LessThan(items[i], items[j])
 		}

@@ -154,6 +154,10 @@ func (m *machine) appendReply(b []byte, value lua.LValue, depth int) []byte {
 			b = appendLine(b, '-', text)
 		} else if text, isStatus := fieldOf(v, "ok"); isStatus {
 			b = appendLine(b, '+', text)
+		} else if n, isDouble := v.RawGetString("double").(lua.LNumber); isDouble {
+			return m.appendNumber(b, ',', formatNumber(float64(n), 17))
+		} else if text, isBig := fieldOf(v, "big_number"); isBig {
+			return m.appendNumber(b, '(', text)
 		} else {
 			return m.appendList(b, v, depth+1)
 		}
@@ -171,10 +175,46 @@ func (m *machine) appendReply(b []byte, value lua.LValue, depth int) []byte {
 	return b
 }
 
-// appendList appends the items of t before its first nil.
+// appendNumber appends one of a kind that RESP2 sends as a string.
+func (m *machine) appendNumber(b []byte, kind byte, text string) []byte {
+	if !m.RESP3 {
+		return m.appendReply(b, lua.LString(text), 0)
+	}
+	m.spend(3*len(text) + valueBytes)
+	return append(append(append(b, kind), oneLine.Replace(text)...), "\r\n"...)
+}
+
+// appendKeys appends a set of the keys of t, or with kind '%' a map of them to their values. RESP2 has an array for both.
+func (m *machine) appendKeys(b []byte, kind byte, t *lua.LTable, depth int) []byte {
+	var items []lua.LValue
+	n := 0
+	for key, value := t.Next(lua.LNil); key != lua.LNil; key, value = t.Next(key) {
+		m.spend(2 * valueBytes)
+		items, n = append(items, key), n+1
+		if kind == '%' {
+			items = append(items, value)
+		}
+	}
+	if !m.RESP3 {
+		kind, n = '*', len(items)
+	}
+	m.spend(valueBytes)
+	m.work(m.instructionSteps())
+	b = appendLine(b, kind, strconv.Itoa(n))
+	for _, item := range items {
+		b = m.appendReply(b, item, depth)
+	}
+	return b
+}
+
+// appendList appends the map or the set that t wraps, or else its items before the first nil.
 func (m *machine) appendList(b []byte, t *lua.LTable, depth int) []byte {
 	if depth > maxDepth {
 		m.stop(fmt.Errorf("%w: its reply is nested over %d deep", ErrLimit, maxDepth))
+	} else if pairs, isMap := t.RawGetString("map").(*lua.LTable); isMap {
+		return m.appendKeys(b, '%', pairs, depth)
+	} else if members, isSet := t.RawGetString("set").(*lua.LTable); isSet {
+		return m.appendKeys(b, '~', members, depth)
 	}
 	n := 0
 	for t.RawGetInt(n+1) != lua.LNil {

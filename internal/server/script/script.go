@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -47,15 +48,20 @@ func init() {
 }
 
 // A Script is compiled source. It is safe for concurrent use.
-type Script struct{ proto *lua.FunctionProto }
+type Script struct {
+	ReadOnly bool // Its first line has the flag no-writes. The other flags concern limits that Drover does not have.
+	proto    *lua.FunctionProto
+}
 
 // Compile returns an error if source is no valid Lua, or too long or deep.
 func Compile(source string) (_ *Script, err error) {
 	if len(source) > MaxSourceBytes {
 		return nil, fmt.Errorf("a script may have at most %d KiB", MaxSourceBytes>>10)
 	}
+	var flags string
 	if strings.HasPrefix(source, "#!lua") {
-		source = "--" + source // Its flags concern limits that Drover does not have.
+		flags, _, _ = strings.Cut(source, "\n")
+		source = "--" + source
 	}
 	defer func() {
 		if r := recover(); r != nil {
@@ -67,7 +73,7 @@ func Compile(source string) (_ *Script, err error) {
 		return nil, errors.New(strings.TrimSpace(err.Error()))
 	}
 	proto, err := lua.Compile(rewrite(chunk), chunkName)
-	return &Script{proto}, err
+	return &Script{ReadOnly: strings.Contains(flags, "no-writes"), proto: proto}, err
 }
 
 // An Env is all that a run has of the world. An error from any of its functions ends the run, which returns it.
@@ -93,7 +99,8 @@ type Host interface {
 // A machine runs one script at a time. It is the library's context, whose Done is called before every instruction.
 type machine struct {
 	context.Context
-	l       *lua.LState
+	l       *lua.LState   // The stack in use.
+	stacks  []*lua.LState // For protected calls, by their depth.
 	globals *lua.LTable
 	frozen  map[*lua.LTable]bool // All tables that outlast a run.
 	ops     []lua.LValue
@@ -107,6 +114,8 @@ type run struct {
 	grown          map[*lua.LTable]bool // Those that have paid firstBytes.
 	steps, looks   int
 	bytes, granted int
+	largest        int // None of its strings is longer.
+	depth, deepest int // Of its protected calls.
 	stopped        error
 }
 
@@ -135,7 +144,7 @@ func (s *Script) Run(env Env) (reply []byte, _ error) {
 	} else if err != nil {
 		return replyTo(err), nil // The library may have left variables of the run open.
 	}
-	m.run = run{}
+	m.run, m.stacks = run{}, slices.Delete(m.stacks, min(len(m.stacks), 1), len(m.stacks))
 	m.globals.RawSetString("KEYS", lua.LFalse)
 	m.globals.RawSetString("ARGV", lua.LFalse)
 	machines.Put(m)
@@ -151,11 +160,17 @@ var closed = func() chan struct{} {
 func (m *machine) Err() error { return ErrLimit }
 
 func (m *machine) Done() <-chan struct{} {
-	m.count(1)
+	m.count(m.instructionSteps())
 	if m.stopped != nil {
 		return closed // So a script that catches the error gets it again at once.
 	}
 	return nil
+}
+
+// instructionSteps returns what one instruction counts for. It may compare or hash the longest string.
+func (m *machine) instructionSteps() int {
+	const bytesPerStep = 32 << 10
+	return 1 + m.largest/bytesPerStep
 }
 
 func (m *machine) count(steps int) {
@@ -179,7 +194,8 @@ func (m *machine) work(steps int) {
 }
 
 func (m *machine) spend(bytes int) {
-	m.bytes += min(bytes, maxBytes+1)
+	bytes = min(bytes, maxBytes+1)
+	m.bytes, m.largest = m.bytes+bytes, max(m.largest, bytes)
 	if m.bytes > maxBytes {
 		m.stop(fmt.Errorf("%w: it allocated over %d MiB", ErrLimit, maxBytes>>20))
 	} else if more := m.bytes - m.granted; more > 0 {

@@ -57,6 +57,19 @@ func TestAScriptThatTakesTooLongIsStopped(t *testing.T) {
 	}
 }
 
+// One instruction can compare or hash megabytes, so a thousand of them must not pass between two readings of the clock.
+func TestWorkOnLongStringsIsTimedAsItGoes(t *testing.T) {
+	const long = "local a = ('x'):rep(4e6) local b = a .. 'y' "
+	for _, source := range []string{
+		long + "for i = 1, 150 do local _ = a < b end",
+		long + "table.sort({" + strings.Repeat("a, b, ", 100) + "})",
+	} {
+		if reply, err := runWith(t, &host{step: maxTime / 10}, source); !errors.Is(err, ErrLimit) {
+			t.Errorf("%.70s => %.80q, %v", source, reply, err)
+		}
+	}
+}
+
 func TestAScriptThatTakesTooMuchMemoryIsStopped(t *testing.T) {
 	const loop = "local t, big = {}, ('x'):rep(1e5) for i = 1, 1e9 do "
 	for _, source := range []string{
@@ -97,6 +110,7 @@ func TestNestingEndsInAnError(t *testing.T) {
 	for _, source := range []string{
 		"local function f() return 1 + f() end return f()",
 		"local function f() return (('x'):gsub('.', f)) end return f()",
+		"local function f() assert(pcall(f)) end f()",
 		"local t = {} t[1] = t return t",
 		"local t = {} t[1] = t return cjson.encode(t)",
 		"return cjson.decode(('['):rep(5000) .. (']'):rep(5000))",

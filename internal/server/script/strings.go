@@ -24,7 +24,10 @@ func (t *text) add(s string) {
 	t.b.WriteString(s)
 }
 
-func (t *text) value() lua.LValue { return lua.LString(t.b.String()) }
+func (t *text) value() lua.LValue {
+	t.m.largest = max(t.m.largest, t.b.Len())
+	return lua.LString(t.b.String())
+}
 
 func (m *machine) openStrings(module *lua.LTable) {
 	// Case is that of ASCII, and other bytes stay as they are.
@@ -57,7 +60,15 @@ func (m *machine) openStrings(module *lua.LTable) {
 		},
 		"char": func(l *lua.LState) int {
 			m.spend(l.GetTop())
-			return original(module, "char")(l)
+			text := make([]byte, l.GetTop())
+			for i := range text {
+				n := int(numberAt(l, i+1))
+				if n < 0 || n > 255 {
+					l.ArgError(i+1, "invalid value")
+				}
+				text[i] = byte(n)
+			}
+			return push(l, lua.LString(text))
 		},
 		"rep": func(l *lua.LState) int {
 			s, n := textAt(l, 1), max(intAt(l, 2, 0), 0)
