@@ -203,6 +203,7 @@ Written by `go run ./tools/journal`.
 - [A busy Redis client starved the others](bugs/busy-pipelines-starve-others.md)
 - [One busy range made thousands of quiet ones need snapshots](bugs/busy-range-costs-quiet-ones-their-log.md)
 - [A leader was deposed again and again while the voter that it needed caught up](bugs/catching-up-deposes-the-leader.md)
+- [After pcall caught an error, a script's functions had their own copies of its variables](bugs/caught-error-detaches-closures.md)
 - [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
 - [`drover certs` replaced a node's certificate with a client's, and the reverse](bugs/certs-replace-a-namesake.md)
 - [The simulator demanded a timely expiry where none is promised](bugs/check-forgets-a-late-expiry.md)
@@ -535,6 +536,7 @@ Written by `go run ./tools/journal`.
 - [A voter took the term from the candidate that it had just voted for](bugs/voter-takes-the-term.md)
 - [Voters whose votes were slow took each other's terms for ever](bugs/voters-outwait-each-other.md)
 - [Voters waited for a candidate that did not hear their votes](bugs/voters-wait-for-a-deaf-candidate.md)
+- [WATCH missed a key that one script created and deleted](bugs/watch-misses-a-key-that-came-and-went.md)
 - [An old disk serves although a peer that saw it is up](bugs/witness-is-not-asked.md)
 - [A planner that woke from a pause called a sick cluster healthy](bugs/woken-planner-calls-healthy.md)
 - [A Redis write behind a doubt could take 5 s](bugs/write-behind-a-doubt-gets-more-time.md)
