@@ -48,17 +48,25 @@ On the VMs, threads waited 12.8 s in each second for a core, and the loops synce
 A read now first asks the page cache alone (`RWF_NOWAIT`, on Linux). Only one that fails there counts as a wait for the disk. Clients' reads have a worker for every two cores, and one more for each read that is at the disk.
 *A wrong turn:* those few workers at first still yielded after each job. On full cores they then did so little that 169,000 requests failed, in a run in which the old build refused some and failed none.
 
+A read that has begun at the disk yields once before it holds a thread, so that others begin theirs. One node with `--memory 512MiB` led 2.5 GB, twelve times its row cache, and its files were dropped from the page cache every 2 s.
+It had 15,000 reads and 1,500 writes a second, and made 10,000 reads of the disk. Without the yield, and with earlier forms of some other changes, read p99 was 5.8 s and 963 requests failed. With it that was 20 ms and 16 ms in two runs, and none was refused.
+
+**`deep` could not be judged on four crowded cores.** Three nodes with 256 MiB and twenty times their row caches collapsed with reads of the disk, as the old build did, at 196 µs a request against 255. A fifth of that was the collector.
+With 160 MiB and 3.4 GB the preload failed, since storage fell behind with memtables of 4 MB.
+
 ## What the VMs showed
-Leaders did not stay put in any of these runs, so none is a fair measure. Each is the old nodes' profile before a growth, with the reference case's data.
+Leaders stayed put only in the last of these runs, so the rows do not show our changes alone. Each is the old nodes' profile before a growth, with the reference case's data.
 
 | Build | Misses, of all CPU | What we learned |
 |---|---|---|
 | `a6d7991e` | 49% | |
 | `dfc594d7`, with 1, 2, 5 and half of 4 | 37% | Nodes led from none to 3,250 ranges, and were warmed only once |
 | `8e253f8b`, with all | 27% | Two faults of ours, below |
+| `6dc07b53`, without those | 11%, and warming 10% | With 1,830 leaders each, a quarter over their share, nodes fell from 6,000-14,000 reads of files a second to 1,000-3,000 in 100 s |
 
 - **Too few files were kept open.** A quarter of the budget was 2,500, and we infer from the open descriptors and the profile that a node had more files of values. The others' misses took Pebble's whole path. It is half of the budget.
 - **Warming took its waits for a core for work,** and rested three times as long. It got 0.065 cores, and hardly began on the rows. It has a least pace.
+- **Half of warming went on iterating over keys that were listed already.** It fills those by their places, which took 1.5 µs a row against 1.9 here, and its least pace is 100,000 rows a second.
 
 ## What was not built
 | Option | Why not |

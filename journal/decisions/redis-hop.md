@@ -30,6 +30,10 @@ Four nodes and their load shared four cores of a crowded machine, with 19,000 re
 
 **These runs do not show the target for latency,** 1.4 times: the Redis runs nearly filled their cores. At so low a rate the cost of being awake also flatters both ratios of CPU.
 
+## The Go client's own cost
+Its CPU for a read had [risen by a sixth](../measurements/loops-beside-0.2.0.md) since release 0.2.0. In profiles of `peak`, the clock fell from 7.0% of the driver to 2.3%. Its µs for a read, in two runs each on four crowded cores, were 10.2 and 9.7 for 0.2.0,
+11.9 and 12.6 before, and 12.1 and 10.1 after. **So the loss is not shown to be won back.** Credit for each range is 6% of the driver. A quarter is parking and waking its callers, and no other part stands out.
+
 ## What is left
 The leader's end still wakes a goroutine for each frame of forwarded requests, which is about a third of what the port adds. It may wait for memory, credit or its asker, so a loop cannot simply run it.
 The node's stream to itself stays too: it was 1% of the CPU, and gives the port's own keys the same ledger as all others.
