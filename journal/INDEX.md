@@ -156,6 +156,7 @@ Written by `go run ./tools/journal`.
 - [Faults on real machines](measurements/real-machines.md)
 - [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)
 - [`full` at five sixteenths of its size](measurements/rehearsal.md)
+- [Other requests than the main job's, beside durable Valkey](measurements/shapes.md)
 - [A soak for two old sightings](measurements/soak-of-0.3.0.md)
 - [Many small changes against the tail, tried all at once](measurements/tail-trials.md)
 - [Changes to fault tests since 0.2.0, checked](measurements/test-changes-0.3.md)
