@@ -44,7 +44,8 @@ Each pair of nodes keeps its two connections for bulk from the start, and sends 
 | Both at once | 4.1 | 3.2, 4.4 |
 | The kill comes 4 s before | 4.2 | 4.6, 4.3 |
 
-With one-way links the gaps were at most 1.6 s. `bench starve` at 0.15 of its size, on four shared cores, had longest stalls of 713 ms at a stop of 90%, 191 at 75%, and 692 with lost packets.
+Its scenarios `net-one-way` and `net-deaf-successor` passed. One run of `bench failover` at 0.3 of its size met every limit: all ranges answered within 1.32 s of each fault.
+`bench starve` at 0.15 of its size, on four shared cores, had longest stalls of 713 ms at a stop of 90%, 191 at 75%, and 692 with lost packets.
 Its p99 was back after 4, **6** and **7** s, where the limit is 5. Those cores had other work. 2,500 seeds passed with the first form.
 
 ## The cascade

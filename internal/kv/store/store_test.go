@@ -58,6 +58,8 @@ func (*lone) Send(ranges.NodeID, *wire.Message) {}
 
 func (*lone) Narrow(ranges.NodeID, bool) {}
 
+func (*lone) Unsent(ranges.NodeID) int { return 0 }
+
 func (l *lone) Read(work func() error, done func()) { l.Run(Read, work, done) }
 
 func (l *lone) Run(_ Job, work func() error, done func()) {
