@@ -188,3 +188,6 @@ From the join on, weights fell in turn again, and p99 was 70 to 440 ms. The budg
 
 ## The question for the ninth run
 **Does it hold through the join without that exception?**
+
+## The question for the tenth run
+**What does `quarter` itself, with 10 GB, give after these changes?** It runs on the ninth run's machines.
