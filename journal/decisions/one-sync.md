@@ -45,6 +45,8 @@ So a frame of over a page is *balanced*: it ends with eight sectors that bring t
 | Put the parity after the frame, and let the next frame overwrite it | A torn write would destroy the only parity of frames that were acknowledged |
 | Balance every frame | A write of 100 bytes would take 4.5 KB of the log. Small frames come from a node that is not busy |
 
+On a busier day `BenchmarkSteady` had a p50 of 593 and 595 µs with two syncs, and 280 and 314 with a balanced frame. [Parity apart had cost](staying-awake.md#ways-to-sync) 35 µs of CPU and 43 of time in each sync.
+
 It costs 4 KB of the log for each such frame, a sixth to a third under `grow`'s load, which comes out of the retention. No more bytes are written.
 Parity that is behind no longer proves by itself that no frame follows. So if all 17 sectors after the last frame are damaged, Open reports damage where it could do without.
 

@@ -52,7 +52,7 @@ Times are in ms. Sleeps of threads and writes to the disk are in thousands a sec
 2. **[A large frame carries its own parity](one-sync.md),** and is a single request of the ring.
 3. **Storage ends its time slices on time.** Linux 6.18 ends a slice only at a tick, every 4 ms, and read p99 sat just under that. It also looks whenever a thread asks for its own CPU time, so long loops do: `cores.Share`.
 4. **The loop keeps its processor while it waits.** The runtime's monitor took it away every 10 ms, and then woke fifty times. That was a quarter of all switches on four crowded cores, but **gained nothing that shows above.**
-   A loop that the runtime's poller had woken also left nobody to watch clients' sockets, for up to 10 ms. That would explain a lone caller's p99 of 15 ms on 18 nodes.
+   A loop that the runtime's poller had woken also left nobody to watch clients' sockets, for up to 10 ms. That is the likely cause of the lone caller's tail, below.
 5. **The loop rests by how fast input comes.** Where a send takes 20 µs, a lone caller's rounds had passed for busy ones. At 2,000 writes a second CPU did not change. The lone caller's gain was lost in noise.
 6. **The journal of records is folded only once that pays.** Under `peak` with 8,000 ranges a fold was half of the committer's work in one profile, with 140,000 records for 8 MB. The next had 102,000 for 34 MB. It can take 24 MB more of the heap.
 
@@ -75,6 +75,24 @@ Times are in ms. Sleeps of threads and writes to the disk are in thousands a sec
 - **These are median seconds. The pooled write p99 was 65 ms during the moves, and 20 after them,** while that of reads was 5.8 and 3.8. The first run had 48 after them. The cause was not found here.
 
 `peak --short --ranges 8000` ran once for each build on the second VM, with 8 processors a node. A lone caller had 0.83 and 1.59 ms, against 0.2.0's 1.14 and 2.06. The most writes a second were 286,000 against 142,000.
+The committer is probably the limit there: it is one goroutine, with a fifth of the CPU in a profile, and a node used five cores.
+
+## Small loads, and Valkey
+These are from four cores of a crowded machine, with data in memory unless it says otherwise. Each figure is one run of a few seconds, and that machine's speed varied threefold.
+
+| | 0.2.0 | Before | After | Durable Valkey |
+|---|---|---|---|---|
+| A lone caller on 18 nodes: p50, ms | 1.22, 1.19 | 1.30 | 0.80, 0.99 | |
+| Its p99 | 13.1, 14.0 | 11.1 | **3.3, 3.4** | |
+| On three nodes: p50; p99, before the fifth change | | | 0.49; 0.85 | 0.35; 0.57 |
+| The same on the disk | | | 0.87; 3.8 | 1.09; 3.1 |
+| In memory, with that change, twice | | | 0.71; 3.9 and 0.47; 2.0 | 0.54; 3.0 and 0.52; 1.8 |
+| 420 writes a second: the nodes' cores | | 0.73 | 0.63 | |
+| 4,096 callers on 8,000 ranges: µs a write | | | 65 | 12.4 |
+| On 3 ranges | | | 40 | 12.5 |
+
+**The comparison of CPU is fair in durability, but not in work.** Both keep three copies, and sync two before they answer. But Valkey has three streams, in which hundreds of writes share one wait, and on 8,000 ranges nearly each write is an entry of its own.
+The last row is the like case, and still three times Valkey's. Drover also keeps its data in order on the disk, and remembers each write for its retries.
 
 ## Ways to sync
 One frame of 24 KB through io_uring, in turns, twice, on a busy machine with Linux 7.3. Direct I/O leaves a part of its work to a worker of the kernel, which is not counted.
