@@ -135,9 +135,9 @@ The node that was called slow was 11 to 247 ms late.
 | Lateness | Pace |
 |---|---|
 | Up to 6 ms | 38 empty snapshots a second, and 4 more for each core. It was 13 for each core, but a snapshot's syncs are not divided among cores |
-| Up to 25 ms | Down to 38 |
-| Up to 100 ms | All of it is divided, down to a quarter |
-| Over 25 ms for 10 s, or for a quarter of the time; or the node's own lag is | Back at 38, and streams stop yielding their core |
+| Up to 100 ms | Down to 38 |
+| Up to 400 ms | All of it is divided, down to a quarter |
+| Over 100 ms for 10 s, or for a quarter of the time; or the node's own lag is over 25 | Back at 38, and streams stop yielding their core |
 
 What cores add also goes while the mean sync takes over 2.5 ms, with each counted for as long as it took. The median had not seen [a run whose write p99 rose sevenfold](small-moves.md#on-an-idle-machine). Only a unit test shows this at work.
 
@@ -145,7 +145,7 @@ What cores add also goes while the mean sync takes over 2.5 ms, with each counte
 |---|---|
 | Have a leader refuse moves while it lags | A second pace beside the first, and one that stops in a lasting overload |
 | Send the lateness with the offer | It would be old by the time that the offer leaves the receiver's queue |
-| Give up only after 10 s over 50 ms | The second version, `3c117cfc`. Beside two bad hosts it held a growth to 9 moves a second, and not 17, although sending took 1% of the old nodes' CPU |
+| Divide from 25 ms on, and give up only after 10 s over 50 | The second version, `3c117cfc`. Beside two bad hosts it held a growth to 9 moves a second, and not 17, although sending took 1% of the old nodes' CPU. On ordinarily noisy hosts it held 71% of the time, for no gain that showed |
 | Stay at a quarter for as long as a voter is late | That was the first version, `2775a55a`. By arithmetic it gives the overloaded cluster 15 MB/s |
 
 The 20 MB/s had two likely causes. A sender's budget fell to 10 to 20 MB/s for "a queue at the disk", because a loop that lags is late to see a sync end. The lag is now subtracted.

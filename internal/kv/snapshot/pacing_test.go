@@ -64,8 +64,8 @@ func TestALateVoterSlowsOnlyBalancingAndNotForLongInAnOverload(t *testing.T) {
 		late, spell time.Duration
 		least, most time.Duration
 	}{
-		"a busy voter":       {ranges.Balance, 3, 20 * time.Millisecond, time.Hour, usual * 9 / 10, usual * 11 / 10},
-		"a late voter":       {ranges.Balance, 3, 50 * time.Millisecond, time.Hour, usual + 4*time.Second, usual + 6*time.Second},
+		"a busy voter":       {ranges.Balance, 3, 80 * time.Millisecond, time.Hour, usual * 9 / 10, usual * 11 / 10},
+		"a late voter":       {ranges.Balance, 3, 200 * time.Millisecond, time.Hour, usual + 4*time.Second, usual + 6*time.Second},
 		"a lasting overload": {ranges.Balance, 3, time.Second, time.Hour, usual + 6*time.Second, usual + 8*time.Second},
 		"a passing one":      {ranges.Balance, 3, time.Second, 4 * time.Second, usual + 2*time.Second, usual + 4*time.Second},
 		"another node":       {ranges.Balance, 4, time.Second, time.Hour, usual * 9 / 10, usual * 11 / 10},

@@ -311,7 +311,7 @@ func TestADiskThatStallsTakesBackWhatCoresAdd(t *testing.T) {
 
 func TestAVoterThatIsOftenLateCostsAGrowthAFifthAtMost(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	for _, usual := range []time.Duration{15 * time.Millisecond, 25 * time.Millisecond, 40 * time.Millisecond} {
+	for _, usual := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond, 160 * time.Millisecond} {
 		const windows = 800
 		var c Controller
 		var lateness time.Duration
