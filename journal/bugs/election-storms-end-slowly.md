@@ -10,3 +10,5 @@ In the larger cluster, a new planner had no whole view after two minutes, while 
 **Fix, in part.** [Eleven other causes were mended](../decisions/a-planner-that-is-short-of-cpu.md). Those of the planner's view have not been tried at that size. A longer gap between elections did not end it.
 
 **Test.** None: it takes minutes of all cores.
+
+`bench thousand` also misses its limit of 20 dials a second, with 22 to 29 on 40 nodes. On 240 they came at the restart of all, and ended with it.

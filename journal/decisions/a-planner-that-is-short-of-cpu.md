@@ -59,6 +59,9 @@ Other work kept the machine's cores busy throughout. Each figure is one run.
 
 The changes for that last row were not tried at that size.
 
+The small form of `bench thousand`, 24 → 40 nodes with 9,582 ranges on 4 cores, failed no request. Moves went on 4.9 s after the kill, and the median node had 7 peers. **It missed the limit of 20 dials a second,** with 27.5.
+It was even after 231 s, where a run before the rests of the planner and of the map's readers took 81. Other work shared the cores in the later run, so how much of that is their cost is not known.
+
 Cutting 8,000 ranges on six nodes took 7.6 and 10 s with 0.2.0, and 11 s twice with this build. Both make the same moves, and both wait 3 s for further nodes to join. A report of 24 s against 13 was not reproduced.
 
 ## What failed, and wrong guesses
@@ -66,6 +69,7 @@ Cutting 8,000 ranges on six nodes took 7.6 and 10 s with 0.2.0, and 11 s twice w
 - **A gap between elections that follows the loops' lag,** up to 6.4 ms. 36 nodes with 8,000 replicas each were restarted on 4 cores. After 70 s they had won 118,000 elections and kept 64,000 leaders. It was dropped without a run of the old gap beside it.
 - **A million ranges on 12 nodes and 4 cores** slowed to a crawl at about 200,000, twice, with a new planner every few seconds. That was before the last five changes in the table.
 - **A load beside hundreds of nodes** gets one process's share of the cores, and falls behind although the nodes answer in 50 ms.
+- **Fewer dials at a restart of all.** With longer pauses between a start's questions about its disk, 40 nodes made 21.8 a second. With those and longer pauses after a refused connection they made 29.1, so the runs differ by more than either gains. Only the first stayed.
 - **A hang of `Warm`** was once seen after a split at 1,016 keys. 600 calls on 20 such clusters all returned.
 
 ## What is left

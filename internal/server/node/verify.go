@@ -122,11 +122,13 @@ func (inc *incarnation) collectSightings(ctx context.Context, id identity.Identi
 		asking sync.WaitGroup
 		heard  = map[string]sightingReport{}
 	)
+	// When a whole cluster restarts, most first tries fail. So the more there are, the fewer repeats each gets.
+	leastPause := verifyTimeout / 2 * time.Duration(min(len(retryable), 2*verifyOthers)) / (2 * verifyOthers)
 	for addr, again := range retryable {
 		asking.Go(func() {
 			url := fmt.Sprintf("http://%s%s?node=%d", addr, sightingPath, id.Node)
 			t, err := fetchSighting(ctx, client, url)
-			for failures := 1; err != nil && again && clock.Sleep(ctx, effort.Pause(failures)); failures++ {
+			for failures := 1; err != nil && again && clock.Sleep(ctx, max(effort.Pause(failures), leastPause)); failures++ {
 				t, err = fetchSighting(ctx, client, url)
 			}
 			if err == nil && t.Process != inc.witness.process {
