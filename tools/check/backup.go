@@ -16,7 +16,8 @@ import (
 
 // A backup is where one was put, and when it was taken.
 type backup struct {
-	dir string
+	dir     string
+	audited bool // A bank checks its own keys.
 	history.Span
 }
 
@@ -24,7 +25,7 @@ func (b backup) url() string { return "file://" + b.dir }
 
 // backUp takes a backup, and calls meanwhile as it begins.
 func (r *run) backUp(meanwhile func()) backup {
-	dir, err := filepath.Abs(filepath.Join(r.dir, "backup"))
+	dir, err := filepath.Abs(filepath.Join(r.dir, fmt.Sprint("backup-", r.now().Milliseconds())))
 	r.must("place a backup", err)
 	b, taking := backup{dir: dir}, newGroup()
 	taking.wg.Go(func() { b.Span = r.during(func() { _, err = r.drover("backup", "--to", "file://"+dir) }) })
@@ -61,6 +62,9 @@ func (r *run) restore(b backup, nodes int, before func(spare *run) (after func()
 	for pair, err := range db.Scan(ctx, nil, nil, 0) {
 		r.must("scan what was restored", err)
 		key := string(pair.Key)
+		if b.audited && isBanks(key) {
+			continue
+		}
 		data[key] = decode(key, pair.Value)
 		r.expect(keys[key] != nil, "WRONG ANSWER: nobody wrote the restored key %s", key)
 	}

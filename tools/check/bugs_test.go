@@ -23,13 +23,13 @@ func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
 }
 
 func TestAnOpenBugExplainsOnlyItsSymptom(t *testing.T) {
-	const scenario, gap = "moves-needs-snapshots", ": the longest gap between writes was "
+	const scenario, gap = "net-needed-is-late", ": the longest gap between writes was "
 	for failure, explained := range map[string]bool{
-		"C is back and A is dead" + gap + "10.4s (limit 5s)": true,
-		"C is back and A is dead" + gap + "20s (limit 5s)":   false,
-		"the small ranges alone" + gap + "6s (limit 5s)":     false,
-		"the record: key k: not linearizable":                false,
-		"LOST: C is back and A is dead" + gap + "6s (limit)": false,
+		"one node dead, and one 1s late" + gap + "9.4s (limit 5s)":  true,
+		"one node dead, and one 1s late" + gap + "20s (limit 5s)":   false,
+		"with a majority" + gap + "6s (limit 5s)":                   false,
+		"the record: key k: not linearizable":                       false,
+		"LOST: one node dead, and one 1s late" + gap + "6s (limit)": false,
 	} {
 		if got := openBugBehind(scenario, failure) != ""; got != explained {
 			t.Errorf("%q: explained is %v", failure, got)

@@ -25,6 +25,8 @@ const (
 // A bank has accounts whose sum never changes, and lists that are only appended to.
 type bank struct {
 	*run
+	callers                    *group
+	locked                     [accounts]time.Duration
 	transfers, audits, byRedis atomic.Int64
 	listing                    sync.Mutex
 	txns                       []history.ListTxn
@@ -34,6 +36,8 @@ type bank struct {
 func slotKey(slot int, name string) string {
 	return keyIn(slot/2*8, fmt.Sprintf("txn/%d/%s", slot%2, name))
 }
+
+func isBanks(key string) bool { return strings.Contains(key, "/txn/") }
 
 func account(slot int) []byte { return []byte(slotKey(slot, "account")) }
 
@@ -184,7 +188,7 @@ func (b *bank) settleUp(db *client.Client) {
 	final, count := map[string]string{}, map[history.Outcome]int{}
 	for pair, err := range db.Scan(ctx, nil, nil, 0) {
 		b.must("the scan of the lists", err)
-		if key := string(pair.Key); strings.Contains(key, "/txn/") {
+		if key := string(pair.Key); isBanks(key) {
 			if strings.Contains(key, "/list/") {
 				final[key] = string(pair.Value)
 			}
@@ -200,18 +204,13 @@ func (b *bank) settleUp(db *client.Client) {
 	b.expect(min(b.transfers.Load(), b.byRedis.Load()) > 100 && count[history.Unknown] > 0, "the scenario missed its aim: too few transactions, or no call cut short")
 }
 
-// transactionsUnderFaults strikes while transactions are in flight, amid moves, splits and clients that die.
-func transactionsUnderFaults(r *run) {
-	r.proxied = true
-	r.varyReads()
-	r.found(4)
-	r.startLoad()
-	b, db, callers := &bank{run: r}, r.dial(), newGroup()
-	defer callers.stop()
-	var locked [accounts]time.Duration
+// openBank starts the callers of both frontends.
+func (r *run) openBank() *bank {
+	db, callers := r.dial(), newGroup()
+	b := &bank{run: r, callers: callers}
 	for slot := range accounts {
 		r.must("open an account", db.Put(context.Background(), account(slot), []byte(fmt.Sprint(opening))))
-		callers.Go(func(ctx context.Context) { locked[slot] = b.watchLock(ctx, db, slot) })
+		callers.Go(func(ctx context.Context) { b.locked[slot] = b.watchLock(ctx, db, slot) })
 	}
 	for _, life := range []time.Duration{time.Hour, time.Hour, time.Second, 200 * time.Millisecond} {
 		callers.Go(func(ctx context.Context) {
@@ -223,6 +222,25 @@ func transactionsUnderFaults(r *run) {
 	for _, n := range slices.Concat(r.nodes, r.nodes) {
 		callers.Go(func(ctx context.Context) { b.useListsByRedis(ctx, n) })
 	}
+	return b
+}
+
+// close judges a bank whose callers have stopped.
+func (b *bank) close() {
+	b.note("an account could not be read for at most %v", short(slices.Max(b.locked[:])))
+	b.expect(slices.Max(b.locked[:]) <= 5*time.Second+50*time.Millisecond, "a key stayed locked for over 5 s: %v", b.locked)
+	time.Sleep(5 * time.Second) // The transactions of the clients that were closed last may still commit.
+	b.settleUp(b.dial())
+}
+
+// transactionsUnderFaults strikes while transactions are in flight, amid moves, splits and clients that die.
+func transactionsUnderFaults(r *run) {
+	r.proxied = true
+	r.varyReads()
+	r.found(4)
+	r.startLoad()
+	b := r.openBank()
+	defer b.callers.stop()
 	stop := r.shuttle(r.nodes...)
 	for round, f := range []fault{crash, pause, cutOff} {
 		for slot := 2*round + 1; slot < accounts; slot += 6 {
@@ -235,10 +253,7 @@ func transactionsUnderFaults(r *run) {
 	}
 	r.outage(r.restartAll)
 	time.Sleep(6 * time.Second)
-	callers.stop()
+	b.callers.stop()
 	stop()
-	r.note("an account could not be read for at most %v", short(slices.Max(locked[:])))
-	r.expect(slices.Max(locked[:]) <= 5*time.Second+50*time.Millisecond, "a key stayed locked for over 5 s: %v", locked)
-	time.Sleep(5 * time.Second) // The transactions of the clients that were closed last may still commit.
-	b.settleUp(db)
+	b.close()
 }

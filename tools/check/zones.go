@@ -28,6 +28,7 @@ func zoneReturns(r *run) {
 		return len(slices.DeleteFunc(r.ranges(), func(kr keyRange) bool { _, is := r.crowdedZone(kr); return !is }))
 	}
 	r.do("set", "dead-after", "10s")
+	r.do("set", "zone-dead-after", "1s")
 	heal := r.inflict(crash, zone(0)...)
 	r.within(60*time.Second, "the zone's voters are replaced", func() bool {
 		s := r.status()
