@@ -148,12 +148,7 @@ func coordinatorKilled(r *run) {
 		r.settle()
 	}
 	b.callers.stop()
-	for _, k := range ranks {
-		values, err := db.ReadTogether(context.Background(), k.keys...)
-		r.must("read a rank", err)
-		r.expect(!slices.ContainsFunc(values, func(v []byte) bool { return !slices.Equal(v, values[0]) }), "WRONG ANSWER: a transaction applied in part: %s", values)
-		r.log("a rank is at %s, after %d to %d steps", values[0], k.done.Load(), k.most.Load())
-	}
+	r.expectWhole(db, ranks)
 	b.close()
 }
 
@@ -214,5 +209,84 @@ func (b *bank) auditRestored(spare *run, saved backup, ranks []*rank) {
 		for _, key := range k.keys {
 			b.expect(first != "" && data[string(key)] == first, "WRONG ANSWER: a backup tore a transaction: %s is %q, and %s is %q", k.keys[0], first, key, data[string(key)])
 		}
+	}
+}
+
+func (r *run) expectWhole(db *client.Client, ranks []*rank) {
+	for _, k := range ranks {
+		values, err := db.ReadTogether(context.Background(), k.keys...)
+		r.must("read a rank", err)
+		r.expect(!slices.ContainsFunc(values, func(v []byte) bool { return !slices.Equal(v, values[0]) }), "WRONG ANSWER: a transaction applied in part: %s", values)
+		r.log("a rank is at %s, after %d to %d steps", values[0], k.done.Load(), k.most.Load())
+	}
+}
+
+// bankLosesPower cuts the power of the coordinating node, and of all nodes, amid transactions and moves.
+func bankLosesPower(r *run) {
+	r.diskSize = 1 << 30
+	r.found(4)
+	r.startLoad()
+	b := r.openBank()
+	defer b.callers.stop()
+	ranks, stop := b.startRanks(), r.shuttle(r.nodes...)
+	for range 4 {
+		r.split("txn/1")
+		r.inflict(powerCut, r.coordinating()[0])()
+		r.settle()
+		r.outage(func() {
+			r.cutPower(r.nodes...)
+			r.restartAll()
+		})
+		time.Sleep(4 * time.Second)
+		r.settle()
+	}
+	b.callers.stop()
+	stop()
+	r.expectWhole(r.dial(), ranks)
+	b.close()
+	r.expectUnharmed("power cuts", r.nodes...)
+}
+
+// manyInstants takes one backup after another. Beside the ranks, plain writes go round the ranges, each after the last has returned.
+func manyInstants(r *run) {
+	r.found(4)
+	b, db := &bank{run: r, callers: newGroup()}, r.dial()
+	defer b.callers.stop()
+	ranks, stop := b.startRanks(), r.shuttle(r.nodes...)
+	var chain [][]byte
+	for _, bucket := range r.rand.Perm(buckets)[:24] {
+		chain = append(chain, []byte(keyIn(bucket, "txn/chain")))
+	}
+	b.callers.Go(func(ctx context.Context) {
+		for i := 0; ctx.Err() == nil; {
+			if db.Put(ctx, chain[i%len(chain)], []byte(fmt.Sprint(i))) == nil {
+				i++
+			}
+		}
+	})
+	time.Sleep(5 * time.Second)
+	var backups []backup
+	for i := range 30 {
+		r.split(fmt.Sprint("txn/", i))
+		backups = append(backups, r.backUp(func() {}))
+	}
+	b.callers.stop()
+	stop()
+	for _, saved := range backups {
+		saved.audited = true
+		r.restore(saved, 1, func(spare *run) func() {
+			return func() {
+				db := spare.dial()
+				defer db.Close()
+				r.expectWhole(db, ranks)
+				values, err := db.ReadTogether(context.Background(), chain...)
+				r.must("read the chain", err)
+				steps := make([]int, len(values))
+				for i, value := range values {
+					steps[i], _ = strconv.Atoi(string(value))
+				}
+				r.expect(slices.Max(steps)-slices.Min(steps) == len(chain)-1, "WRONG ANSWER: a backup has a write without an earlier one: %v", steps)
+			}
+		})
 	}
 }

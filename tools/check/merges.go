@@ -19,6 +19,8 @@ func trailKey(i int) string { return fmt.Sprintf("trail/%04d/counter", i) }
 
 // layTrail makes many ranges by their size, and then leaves only some counters in each.
 func (r *run) layTrail(db *client.Client) {
+	r.do("set", "range-size", "2MiB")
+	r.do("set", "merge", "false")
 	each := func(f func(key string) error) {
 		g := newGroup()
 		for worker := range 4 {
@@ -37,6 +39,7 @@ func (r *run) layTrail(db *client.Client) {
 	})
 	r.within(60*time.Second, "the trail has split", func() bool { return len(r.ranges()) > buckets+60 })
 	each(func(key string) error { return db.Delete(context.Background(), []byte(key+"/filler")) })
+	time.Sleep(65 * time.Second) // Only ranges that have not been written for a minute merge.
 }
 
 // scanTrail expects every counter once, in either order.
@@ -62,11 +65,8 @@ func (r *run) scanTrail(ctx context.Context, db *client.Client, reverse bool) {
 func mergesUnderFaults(r *run) {
 	r.proxied = true
 	r.found(4)
-	r.do("set", "range-size", "2MiB")
-	r.do("set", "merge", "false")
 	db := r.dial()
 	r.layTrail(db)
-	time.Sleep(65 * time.Second) // Only ranges that have not been written for a minute merge.
 	r.startLoad()
 	sleeper, before := r.sleeper(), len(r.ranges())
 	r.load.Go(func(ctx context.Context) {
@@ -92,9 +92,7 @@ func mergesUnderFaults(r *run) {
 	r.do("set", "merge", "true")
 	left := before
 	for _, f := range []fault{crash, pause, cutOff, crash, pause} {
-		for began := r.now(); len(r.ranges()) >= left && r.now() < began+10*time.Second; {
-			time.Sleep(20 * time.Millisecond)
-		}
+		r.awaitMerge(left)
 		use(history.Op{Kind: history.Increment}, 3*time.Second)
 		heal := r.inflict(f, r.anyOf(r.nodes))
 		time.Sleep(6 * time.Second)
@@ -109,4 +107,51 @@ func mergesUnderFaults(r *run) {
 		r.expect(op.Outcome == history.Done, "a client that knew the ranges before they merged: %v", op)
 	}
 	r.expectEvenOnceWell(90 * time.Second)
+}
+
+// awaitMerge reports whether there are soon fewer ranges than left.
+func (r *run) awaitMerge(left int) bool {
+	for began := r.now(); r.now() < began+10*time.Second; time.Sleep(20 * time.Millisecond) {
+		if ranges := r.ranges(); ranges != nil && len(ranges) < left {
+			return true
+		}
+	}
+	return false
+}
+
+// mergesLosePower cuts the power of all nodes whenever ranges with five replicas have begun to merge, and then takes a backup.
+func mergesLosePower(r *run) {
+	r.diskSize = 2 << 30
+	r.foundWithFiveCopies(5)
+	db := r.dial()
+	r.layTrail(db)
+	r.startLoad()
+	r.do("set", "merge", "true")
+	amid := 0
+	for began := r.now(); amid < 4 && r.now() < began+90*time.Second; {
+		if left := len(r.ranges()); r.awaitMerge(left) {
+			amid++
+			r.note("the power is cut with under %d ranges left", left)
+			r.outage(func() {
+				r.cutPower(r.nodes...)
+				r.restartAll()
+			})
+			r.within(5*time.Second, "the whole trail answers", func() bool {
+				for i := range trailKeys {
+					if r.call(db, history.Op{Kind: history.Get, Key: trailKey(i)}).Outcome != history.Done {
+						return false
+					}
+				}
+				return true
+			})
+		}
+	}
+	r.expect(amid >= 2, "the scenario missed its aim: too few power cuts amid merges")
+	r.awaitMerge(len(r.ranges()))
+	saved := r.backUp(func() {})
+	r.settle()
+	r.scanTrail(context.Background(), db, true)
+	r.expectUnharmed("power cuts", r.nodes...)
+	r.load.stop()
+	r.restore(saved, 1, func(*run) func() { return func() {} })
 }

@@ -67,6 +67,8 @@ var scenarios = []scenario{
 	{"five-two-lost", 100, twoOfFiveLost},
 	{"reads-cached", 60, cachedReads},
 	{"merges", 140, mergesUnderFaults},
+	{"upgrade-new-calls", 70, newCallsInAnUpgrade},
+	{"backup-instants", 60, manyInstants},
 	{"zones-crowded", 70, zoneReturns},
 	{"grow-figures", 50, figuresOfAGrowth},
 	{"volumes-missing", 60, startsWithoutVolumes},
