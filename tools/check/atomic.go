@@ -37,14 +37,14 @@ func (k *rank) step(ctx context.Context, db *client.Client) {
 }
 
 // watchRank reads single counters. Whichever it reads, none may be below one that it has read before.
-func (r *run) watchRank(ctx context.Context, db *client.Client, k *rank) {
+func (b *bank) watchRank(ctx context.Context, db *client.Client, k *rank) {
 	var seen int64
 	for sleep(ctx, 10*time.Millisecond) {
 		key, least := k.keys[rand.N(len(k.keys))], max(seen, k.done.Load())
 		if value, _, err := db.Get(ctx, key); err == nil {
 			seen, _ = strconv.ParseInt(string(value), 10, 64)
 			most := k.most.Load()
-			r.expect(least <= seen && seen <= most, "WRONG ANSWER: %s is %d, and must be from %d to %d", key, seen, least, most)
+			b.expect(least <= seen && seen <= most, "WRONG ANSWER: %s is %d, and must be from %d to %d", key, seen, least, most)
 		}
 	}
 }
@@ -99,15 +99,15 @@ func (b *bank) setTogether(ctx context.Context, n *node) {
 }
 
 // coordinating returns the nodes of the ranks' first range, its leader first.
-func (r *run) coordinating() (nodes []*node) {
-	for _, kr := range r.ranges() {
+func (b *bank) coordinating() (nodes []*node) {
+	for _, kr := range b.ranges() {
 		if kr.Start != "" || kr.Leader == 0 {
 			continue
 		}
-		leader := r.byID(kr.Leader)
-		return append([]*node{leader}, slices.DeleteFunc(r.without(leader), func(n *node) bool { return !kr.isOn(n) })...)
+		leader := b.byID(kr.Leader)
+		return append([]*node{leader}, slices.DeleteFunc(b.without(leader), func(n *node) bool { return !kr.isOn(n) })...)
 	}
-	r.must("drover ranges", fmt.Errorf("the first range has no leader"))
+	b.must("drover ranges", fmt.Errorf("the first range has no leader"))
 	return nil
 }
 
@@ -116,7 +116,7 @@ func coordinatorKilled(r *run) {
 	r.proxied = true
 	r.found(5)
 	r.startLoad()
-	b := r.openBank()
+	b := openBank(r)
 	defer b.callers.stop()
 	ranks, db := b.startRanks(), r.dial()
 	for _, n := range r.nodes {
@@ -128,14 +128,14 @@ func coordinatorKilled(r *run) {
 		r.within(5*time.Second, when+", transactions commit again", func() bool { return k.done.Load() > before+1 })
 	}
 	for _, f := range []fault{crash, pause, crash, cutOff, crash} {
-		heal := r.inflict(f, r.coordinating()[0])
+		heal := r.inflict(f, b.coordinating()[0])
 		expectSteps(f.name)
 		heal()
 		r.settle()
 	}
 	for range 2 {
 		r.outage(func() {
-			lost := r.coordinating()[:2]
+			lost := b.coordinating()[:2]
 			r.inflict(pause, lost...)
 			heal := r.inflict(crash, lost...)
 			r.within(15*time.Second, "status names a locked key", func() bool {
@@ -148,7 +148,7 @@ func coordinatorKilled(r *run) {
 		r.settle()
 	}
 	b.callers.stop()
-	r.expectWhole(db, ranks)
+	b.expectWhole(db, ranks)
 	b.close()
 }
 
@@ -159,7 +159,7 @@ func bankAcrossBackups(r *run) {
 	r.preload()
 	r.do("set", "move-rate", "4MB")
 	r.startLoad()
-	b := r.openBank()
+	b := openBank(r)
 	defer b.callers.stop()
 	ranks, stop := b.startRanks(), r.shuttle(r.nodes...)
 	var backups []backup
@@ -212,12 +212,11 @@ func (b *bank) auditRestored(spare *run, saved backup, ranks []*rank) {
 	}
 }
 
-func (r *run) expectWhole(db *client.Client, ranks []*rank) {
+func (b *bank) expectWhole(db *client.Client, ranks []*rank) {
 	for _, k := range ranks {
 		values, err := db.ReadTogether(context.Background(), k.keys...)
-		r.must("read a rank", err)
-		r.expect(!slices.ContainsFunc(values, func(v []byte) bool { return !slices.Equal(v, values[0]) }), "WRONG ANSWER: a transaction applied in part: %s", values)
-		r.log("a rank is at %s, after %d to %d steps", values[0], k.done.Load(), k.most.Load())
+		b.must("read a rank", err)
+		b.expect(!slices.ContainsFunc(values, func(v []byte) bool { return !slices.Equal(v, values[0]) }), "WRONG ANSWER: a transaction applied in part: %s", values)
 	}
 }
 
@@ -226,12 +225,12 @@ func bankLosesPower(r *run) {
 	r.diskSize = 1 << 30
 	r.found(4)
 	r.startLoad()
-	b := r.openBank()
+	b := openBank(r)
 	defer b.callers.stop()
 	ranks, stop := b.startRanks(), r.shuttle(r.nodes...)
 	for range 4 {
 		r.split("txn/1")
-		r.inflict(powerCut, r.coordinating()[0])()
+		r.inflict(powerCut, b.coordinating()[0])()
 		r.settle()
 		r.outage(func() {
 			r.cutPower(r.nodes...)
@@ -242,7 +241,7 @@ func bankLosesPower(r *run) {
 	}
 	b.callers.stop()
 	stop()
-	r.expectWhole(r.dial(), ranks)
+	b.expectWhole(r.dial(), ranks)
 	b.close()
 	r.expectUnharmed("power cuts", r.nodes...)
 }
@@ -278,7 +277,7 @@ func manyInstants(r *run) {
 			return func() {
 				db := spare.dial()
 				defer db.Close()
-				r.expectWhole(db, ranks)
+				b.expectWhole(db, ranks)
 				values, err := db.ReadTogether(context.Background(), chain...)
 				r.must("read the chain", err)
 				steps := make([]int, len(values))

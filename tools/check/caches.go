@@ -13,7 +13,7 @@ import (
 )
 
 // startRereads reads keys often and changes them seldom, so that a copy which has missed a write stays wrong for long enough to be read.
-func (r *run) startRereads() {
+func startRereads(r *run) {
 	db := r.dial()
 	for range 8 {
 		r.load.Go(func(ctx context.Context) {
@@ -37,7 +37,7 @@ func cachedReads(r *run) {
 	r.found(4)
 	r.preload()
 	r.startLoad()
-	r.startRereads()
+	startRereads(r)
 	r.startScans()
 	r.keepScanning(true)
 	stop := r.shuttle(r.nodes...)

@@ -12,7 +12,7 @@ func (r *run) setCopies(copies int) {
 	r.do("set", "replicas", fmt.Sprint(copies))
 }
 
-func (r *run) foundWithFiveCopies(nodes int) {
+func foundWithFiveCopies(r *run, nodes int) {
 	r.found(nodes)
 	r.setCopies(5)
 	r.expectEven(r.nodes, 90*time.Second)
@@ -27,7 +27,7 @@ func replicasChangeUnderFaults(r *run) {
 	r.preload()
 	r.do("set", "move-rate", "500KB")
 	r.startLoad()
-	r.startRereads()
+	startRereads(r)
 	amid := 0
 	for i, f := range []fault{crash, cutOff, pause, crash, cutOff, crash} {
 		victim := r.anyOf(r.nodes)
@@ -59,9 +59,9 @@ func replicasChangeUnderFaults(r *run) {
 func twoOfFiveLost(r *run) {
 	r.proxied = true
 	r.varyReads()
-	r.foundWithFiveCopies(6)
+	foundWithFiveCopies(r, 6)
 	r.startLoad()
-	b := r.openBank()
+	b := openBank(r)
 	defer b.callers.stop()
 	stop := r.shuttle(r.nodes...)
 	for _, pair := range [][2]fault{{crash, crash}, {cutOff, pause}, {pause, crash}, {cutOff, cutOff}} {
@@ -81,7 +81,7 @@ func twoOfFiveLost(r *run) {
 // rebootsOfFive checks when a rebooted voter of five counts, and that two old disks do not vouch for each other.
 func rebootsOfFive(r *run) {
 	r.diskSize = 1 << 30
-	r.foundWithFiveCopies(5)
+	foundWithFiveCopies(r, 5)
 	r.startLoad()
 	a, b, c, d, e := r.nodes[0], r.nodes[1], r.nodes[2], r.nodes[3], r.nodes[4]
 	r.phase("a voter that three have answered is needed", func() {

@@ -13,12 +13,18 @@ import (
 	"github.com/drover-kv/drover/tools/check/history"
 )
 
+// A trail is neighbouring ranges that are nearly empty.
+type trail struct {
+	*run
+	db *client.Client
+}
+
 const trailKeys = 1000
 
 func trailKey(i int) string { return fmt.Sprintf("trail/%04d/counter", i) }
 
 // layTrail makes many ranges by their size, and then leaves only some counters in each.
-func (r *run) layTrail(db *client.Client) {
+func layTrail(r *run, db *client.Client) trail {
 	r.do("set", "range-size", "2MiB")
 	r.do("set", "merge", "false")
 	each := func(f func(key string) error) {
@@ -40,13 +46,14 @@ func (r *run) layTrail(db *client.Client) {
 	r.within(60*time.Second, "the trail has split", func() bool { return len(r.ranges()) > buckets+60 })
 	each(func(key string) error { return db.Delete(context.Background(), []byte(key+"/filler")) })
 	time.Sleep(65 * time.Second) // Only ranges that have not been written for a minute merge.
+	return trail{r, db}
 }
 
-// scanTrail expects every counter once, in either order.
-func (r *run) scanTrail(ctx context.Context, db *client.Client, reverse bool) {
-	scan := db.Scan
+// scan expects every counter once, in either order.
+func (t trail) scan(ctx context.Context, reverse bool) {
+	scan := t.db.Scan
 	if reverse {
-		scan = db.ScanReverse
+		scan = t.db.ScanReverse
 	}
 	var keys []string
 	for pair, err := range scan(ctx, []byte("trail/"), []byte("trail0"), 0) {
@@ -58,7 +65,7 @@ func (r *run) scanTrail(ctx context.Context, db *client.Client, reverse bool) {
 	if reverse {
 		slices.Reverse(keys)
 	}
-	r.expect(len(keys) == trailKeys && slices.IsSorted(keys) && len(slices.Compact(keys)) == trailKeys, "WRONG ANSWER: a scan gave %d of %d keys, or not in order", len(keys), trailKeys)
+	t.expect(len(keys) == trailKeys && slices.IsSorted(keys) && len(slices.Compact(keys)) == trailKeys, "WRONG ANSWER: a scan gave %d of %d keys, or not in order", len(keys), trailKeys)
 }
 
 // mergesUnderFaults waits until emptied ranges begin to merge. It then strikes nodes, and writes now and then to those ranges.
@@ -66,12 +73,12 @@ func mergesUnderFaults(r *run) {
 	r.proxied = true
 	r.found(4)
 	db := r.dial()
-	r.layTrail(db)
+	t := layTrail(r, db)
 	r.startLoad()
 	sleeper, before := r.sleeper(), len(r.ranges())
 	r.load.Go(func(ctx context.Context) {
 		for i := 0; sleep(ctx, 100*time.Millisecond); i++ {
-			r.scanTrail(ctx, db, i%2 == 0)
+			t.scan(ctx, i%2 == 0)
 		}
 	})
 	use := func(op history.Op, pause time.Duration) {
@@ -92,7 +99,7 @@ func mergesUnderFaults(r *run) {
 	r.do("set", "merge", "true")
 	left := before
 	for _, f := range []fault{crash, pause, cutOff, crash, pause} {
-		r.awaitMerge(left)
+		t.awaitMerge(left)
 		use(history.Op{Kind: history.Increment}, 3*time.Second)
 		heal := r.inflict(f, r.anyOf(r.nodes))
 		time.Sleep(6 * time.Second)
@@ -110,9 +117,9 @@ func mergesUnderFaults(r *run) {
 }
 
 // awaitMerge reports whether there are soon fewer ranges than left.
-func (r *run) awaitMerge(left int) bool {
-	for began := r.now(); r.now() < began+10*time.Second; time.Sleep(20 * time.Millisecond) {
-		if ranges := r.ranges(); ranges != nil && len(ranges) < left {
+func (t trail) awaitMerge(left int) bool {
+	for began := t.now(); t.now() < began+10*time.Second; time.Sleep(20 * time.Millisecond) {
+		if ranges := t.ranges(); ranges != nil && len(ranges) < left {
 			return true
 		}
 	}
@@ -122,14 +129,14 @@ func (r *run) awaitMerge(left int) bool {
 // mergesLosePower cuts the power of all nodes whenever ranges with five replicas have begun to merge, and then takes a backup.
 func mergesLosePower(r *run) {
 	r.diskSize = 2 << 30
-	r.foundWithFiveCopies(5)
+	foundWithFiveCopies(r, 5)
 	db := r.dial()
-	r.layTrail(db)
+	t := layTrail(r, db)
 	r.startLoad()
 	r.do("set", "merge", "true")
 	amid := 0
 	for began := r.now(); amid < 4 && r.now() < began+90*time.Second; {
-		if left := len(r.ranges()); r.awaitMerge(left) {
+		if left := len(r.ranges()); t.awaitMerge(left) {
 			amid++
 			r.note("the power is cut with under %d ranges left", left)
 			r.outage(func() {
@@ -147,10 +154,10 @@ func mergesLosePower(r *run) {
 		}
 	}
 	r.expect(amid >= 2, "the scenario missed its aim: too few power cuts amid merges")
-	r.awaitMerge(len(r.ranges()))
+	t.awaitMerge(len(r.ranges()))
 	saved := r.backUp(func() {})
 	r.settle()
-	r.scanTrail(context.Background(), db, true)
+	t.scan(context.Background(), true)
 	r.expectUnharmed("power cuts", r.nodes...)
 	r.load.stop()
 	r.restore(saved, 1, func(*run) func() { return func() {} })

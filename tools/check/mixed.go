@@ -16,7 +16,7 @@ import (
 )
 
 // tryNewCalls writes three new keys, and sends calls on them that the previous version lacks. It returns how many of those were served.
-func (r *run) tryNewCalls(db *client.Client) (served int) {
+func tryNewCalls(r *run, db *client.Client) (served int) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	start := keyIn(rand.N(buckets), fmt.Sprint("new/", valuesWritten.Add(1), "/"))
@@ -61,12 +61,12 @@ func (r *run) tryNewCalls(db *client.Client) (served int) {
 func newCallsInAnUpgrade(r *run) {
 	r.foundOld(3)
 	r.startLoad()
-	r.startRereads()
+	startRereads(r)
 	db := r.dial()
 	for range 4 {
 		r.load.Go(func(ctx context.Context) {
 			for sleep(ctx, 20*time.Millisecond) {
-				r.tryNewCalls(db)
+				tryNewCalls(r, db)
 			}
 		})
 	}
@@ -79,7 +79,7 @@ func newCallsInAnUpgrade(r *run) {
 		r.expect(err != nil, "five replicas were not refused before the finish")
 	}
 	r.do("upgrade", "finish")
-	r.within(10*time.Second, "the new calls are served", func() bool { return r.tryNewCalls(db) == 3 })
+	r.within(10*time.Second, "the new calls are served", func() bool { return tryNewCalls(r, db) == 3 })
 	r.inflict(crash, r.busiest())()
 	r.settle()
 	r.expectUnharmed("going forward and back", r.nodes...)

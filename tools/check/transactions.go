@@ -205,7 +205,7 @@ func (b *bank) settleUp(db *client.Client) {
 }
 
 // openBank starts the callers of both frontends.
-func (r *run) openBank() *bank {
+func openBank(r *run) *bank {
 	db, callers := r.dial(), newGroup()
 	b := &bank{run: r, callers: callers}
 	for slot := range accounts {
@@ -239,7 +239,7 @@ func transactionsUnderFaults(r *run) {
 	r.varyReads()
 	r.found(4)
 	r.startLoad()
-	b := r.openBank()
+	b := openBank(r)
 	defer b.callers.stop()
 	stop := r.shuttle(r.nodes...)
 	for round, f := range []fault{crash, pause, cutOff} {
