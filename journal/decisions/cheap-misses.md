@@ -53,6 +53,8 @@ It had 15,000 reads and 1,500 writes a second, and made 10,000 reads of the disk
 
 **`deep` could not be judged on four crowded cores.** Three nodes with 256 MiB and twenty times their row caches collapsed with reads of the disk, as the old build did, at 196 µs a request against 255. A fifth of that was the collector.
 With 160 MiB and 3.4 GB the preload failed, since storage fell behind with memtables of 4 MB.
+One node with 300 MiB and 6.2 GB **missed the limits** at 6,000 reads a second: read p99 was 3.5 s, and 14,090 attempts were refused. It led all its data, where the loans of memory assume a third, so its keys did not fit and a get took 1.3 reads of the disk.
+The collector again took a fifth. So small a heap is near its limit, and the indexes of the open files add about 14 MB to it.
 
 ## What the VMs showed
 Leaders stayed put only in the last of these runs, so the rows do not show our changes alone. Each is the old nodes' profile before a growth, with the reference case's data.
