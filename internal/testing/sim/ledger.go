@@ -102,7 +102,7 @@ func (l *ledger) owner(key []byte) (owner *rangeLedger) {
 
 // known returns the ranges of which a stale route may be about.
 func (l *ledger) known() []*rangeLedger {
-	if l.c.profile.merging {
+	if l.c.profile.merging || slices.ContainsFunc(l.replaced, func(r *rangeLedger) bool { return r.ended }) {
 		return l.ever
 	}
 	return l.all
