@@ -14,6 +14,6 @@
 **Found with it.** The clock was read every 1,024 instructions, and one comparison of 10 MB strings takes milliseconds: sorting 300 of them ran past the request's 2.5 s. An instruction now counts for more as the run's longest string grows.
 `no-writes` was ignored, and replies of the forms `{double=}`, `{big_number=}`, `{map=}` and `{set=}` came out as empty arrays.
 
-**Still unlike Redis.** A NaN prints without a sign, `5 % math.huge` is 5, `goto` is no name, and `pairs(_G)` is empty. `cjson.decode` refuses `012`, and takes half a surrogate pair for U+FFFD.
+**Still unlike Redis.** A NaN prints without a sign, `goto` is no name, and `pairs(_G)` is empty. `cjson.decode` refuses `012`, and takes half a surrogate pair for U+FFFD.
 
 **Test.** `TestTransactionsOnARealCluster/Lua_beside_Redis` and `TestWorkOnLongStringsIsTimedAsItGoes` fail without the fixes.

@@ -43,6 +43,19 @@ local get pcall(function() local kept = 7 get = function() return kept end error
 return {{pcall(pcall, pcall, math.max, 1, 2)}, select('#', pcall(function() end)), (pcall(1)), {pcall(assert, false, 'mine')}}
 return {{double = 1.5}, {double = 0.1}, {big_number = '123'}, {map = {a = 1}}, {set = {a = true}}, {double = 'no'}}
 return {table.maxn({1, [1e9] = 1}), table.maxn({}), (pcall(string.char, 256)), string.char('065')}
+local allowed = true allowed = redis.call('GET', 'none') and allowed return allowed
+local a = 1 a = (tonumber('2') or 3) and a return a
+local function keyOf(id) id = 'user:' .. id return id end return keyOf(7)
+local function f(t) local n = 5 t = t or {} return n end return f()
+local tonumber = function(x) return tonumber(x) or 0 end return tonumber('x')
+local f while true do do local x = 1 f = function() return x end break end end local a, b = 8, 9 return f()
+local function f() return 1, 2 end return {{5, x = f()}, {f(), x = f()}, {x = 1, 5, f()}, {5, (f())}}
+return {tostring(1 % 0.1), 1e18 % 7, '7' % 4, setmetatable({}, {__mod = function(_, n) return n end}) % 3, (pcall(function() return {} % 2 end))}
+local n = 0 for _, v in ipairs({4, 5}) do n = (false and 1 or 2) + n end return n
+local n = 0 for _ in pairs({4, 5}) do break end for _ in pairs({4, 5}) do if false then n = 9 end n = n + 1 end return n
+local n = 0 while false or n < 3 do n = n + 1 end repeat if nil then n = 9 end n = n + 1 until n > 5 return n
+local n = 0 for _ in next, {1, 2} do n = n + 1 end return n
+local t, n = {4, 5}, 0 do local a, b, c = 1, 1, 1 end for _, v in next, t do n = n + v end return n
 return redis.call('MULTI')
 return redis.call('EVAL', 'return 1', 0)
 return redis.call('GET', {})
@@ -61,8 +74,10 @@ return (`
 func wantTheLuaOfRedis(t *testing.T, c *client) {
 	theirs := startRedis(t)
 	const reading, writing = "\nreturn redis.call('EXISTS', KEYS[1])", "\nreturn redis.call('DEL', KEYS[1]) -- no-writes"
-	flagged := []string{"#!lua" + writing, "#!lua flags=no-writes" + reading, "#!lua flags=allow-stale,no-writes" + writing}
-	for _, source := range slices.AppendSeq(flagged, strings.Lines(luaSamples)) {
+	fifty := "return {" + strings.Repeat("0, ", 50) // The library stores so many items at a time.
+	built := []string{fifty + "unpack({1, 2})}", fifty + "x = type(1), y = 2, 7}", fifty + "x = type(1)}",
+		"#!lua" + writing, "#!lua flags=no-writes" + reading, "#!lua flags=allow-stale,no-writes" + writing}
+	for _, source := range slices.AppendSeq(built, strings.Lines(luaSamples)) {
 		for _, server := range []*client{c, theirs} {
 			server.sendRaw(encode("eval", source, "1", "lua", "arg"))
 		}

@@ -1,6 +1,10 @@
 package script
 
-import lua "github.com/yuin/gopher-lua"
+import (
+	"math"
+
+	lua "github.com/yuin/gopher-lua"
+)
 
 // About what the library allocates, in bytes.
 const (
@@ -11,7 +15,7 @@ const (
 
 func (m *machine) newOps() []lua.LValue {
 	var ops []lua.LValue
-	for _, op := range []lua.LGFunction{m.concat, m.set, m.key, m.made, m.spread, number} {
+	for _, op := range []lua.LGFunction{m.concat, m.set, m.key, m.made, modulo, number} {
 		ops = append(ops, m.l.NewFunction(op))
 	}
 	return ops
@@ -24,18 +28,33 @@ func (m *machine) concat(l *lua.LState) int {
 		m.spend(len(a) + len(b) + valueBytes)
 		return push(l, lua.LString(a+b))
 	}
+	return byMetatable(l, "__concat", "concatenate", aIsText)
+}
+
+// modulo rounds as Lua 5.1 does. The library's is exact, which differs for fractions and above 2^53.
+func modulo(l *lua.LState) int {
+	a, aIsNumber := l.Get(1).(lua.LNumber)
+	b, bIsNumber := l.Get(2).(lua.LNumber)
+	if aIsNumber && bIsNumber {
+		return push(l, a-lua.LNumber(math.Floor(float64(a/b))*float64(b)))
+	}
+	return byMetatable(l, "__mod", "perform arithmetic on", aIsNumber)
+}
+
+// byMetatable leaves an operator to the handler of either operand.
+func byMetatable(l *lua.LState, event, verb string, firstFits bool) int {
 	for i := 1; i <= 2; i++ {
-		if handler := l.GetMetaField(l.Get(i), "__concat"); handler != lua.LNil {
+		if handler := l.GetMetaField(l.Get(i), event); handler != lua.LNil {
 			l.Insert(handler, 1)
 			l.Call(2, 1)
 			return 1
 		}
 	}
 	culprit := l.Get(1)
-	if aIsText {
+	if firstFits {
 		culprit = l.Get(2)
 	}
-	l.RaiseError("attempt to concatenate a %v value", culprit.Type())
+	l.RaiseError("attempt to %s a %v value", verb, culprit.Type())
 	return 0
 }
 
@@ -105,22 +124,20 @@ func (m *machine) key(l *lua.LState) int {
 	return 1
 }
 
-// made pays for a function, or for a table that was written with so many fields.
+// made pays for a function, or for a table that was written with so many fields, and so many items among them. Any further arguments follow those items.
 func (m *machine) made(l *lua.LState) int {
 	switch v := l.Get(1).(type) {
 	case *lua.LTable:
-		m.spend((1 + l.ToInt(2)) * fieldBytes)
+		items, more := l.ToInt(3), l.GetTop()-3
+		m.spend((1+l.ToInt(2))*fieldBytes + min(more, 1)*firstBytes/4 + more*valueBytes)
+		for i := 1; i <= more; i++ {
+			v.RawSetInt(items+i, l.Get(3+i))
+		}
 	case *lua.LFunction:
 		m.spend(fieldBytes + 2*valueBytes*len(v.Upvalues))
 	}
 	l.SetTop(1)
 	return 1
-}
-
-// spread pays for all the values of a call that ends a table's constructor.
-func (m *machine) spread(l *lua.LState) int {
-	m.spend(firstBytes/4 + l.GetTop()*valueBytes)
-	return l.GetTop()
 }
 
 // number turns a string into the number that it stands for, and leaves all else for the operator to find fault with.
