@@ -369,6 +369,7 @@ Written by `go run ./tools/journal`.
 - [One missing, empty file made a node exit at every start](bugs/lost-format-marker-stops-a-node.md)
 - [One missing, empty file cost a node all of its data](bugs/lost-manifest-marker-costs-all-data.md)
 - [Two stores that were named as lost go on serving](bugs/lost-stores-go-on-serving.md)
+- [Ordinary Lua was compiled wrongly](bugs/lua-library-miscompiles.md)
 - [A clean stop lost a range's quiet time, if it came just after an election or a verify](bugs/lull-is-lost-at-a-stop.md)
 - [`backup` exits with 0 although its manifest went to another disk](bugs/manifest-on-another-disk.md)
 - [Thousands of clients, or a flood of lookups, collapse a cluster](bugs/many-clients-collapse.md)
