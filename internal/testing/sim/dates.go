@@ -69,20 +69,31 @@ func (o outage) excuses(taken office) bool {
 }
 
 // cannotVouch reports whether a range comes out of an outage with two faults for which docs/guarantees.md lets its keys be late:
-// one voter's wall clock is wild, and another has yet to store the write that gave the range its first deadline.
-func (c *cluster) cannotVouch(r *rangeLedger) bool {
-	var wild, behind bool
+// one voter's wall clock is wild, and another is down, or has yet to store the write that gave the range its first deadline.
+// One that is down counts only if the sound voters are no majority, and all that are up have rebooted.
+func (c *cluster) cannotVouch(r *rangeLedger, rebooted map[*node]bool) bool {
+	var wild, down, behind, measured bool
 	for _, voter := range r.latest().Replicas {
-		switch n := c.node(voter.Node); {
-		case voter.Role == ranges.Learner || n.process == nil:
+		n := c.node(voter.Node)
+		switch {
+		case voter.Role == ranges.Learner:
+			continue
+		case n.process == nil:
+			down = true
+			continue
 		case n.wall.wild:
 			wild = true
 		default:
 			g := n.process.log.Lookup(r.id)
 			behind = behind || g != nil && g.Last() < r.last && r.hadNoDeadlineAt(g.Last())
 		}
+		measured = measured || !rebooted[n]
 	}
-	return wild && behind && !r.hadNoDeadlineAt(r.last)
+	dated := r.latest().Quorum(func(voter ranges.Replica) bool {
+		n := c.node(voter.Node)
+		return n.process != nil && !n.wall.wild
+	})
+	return wild && (behind && !r.hadNoDeadlineAt(r.last) || down && !dated && !measured)
 }
 
 // hadNoDeadlineAt reports whether the last batch of writes up to an index has no reading of the range's clock.
@@ -111,16 +122,17 @@ func (c *cluster) sufferOutage(load *workload) {
 	c.tracef("OUTAGE")
 	c.count("outage")
 	c.outage = outage{from: c.now, to: c.now + c.between(10*time.Second, 20*time.Second)}
-	rebooted := oneOf(c.dice, 0, 0.5, 1)
+	share, rebooted := oneOf(c.dice, 0, 0.5, 1), map[*node]bool{}
 	for _, n := range c.nodes {
-		n.stop(c.chance(rebooted))
+		rebooted[n] = c.chance(share)
+		n.stop(rebooted[n])
 	}
 	c.runFor(c.outage.to - c.now)
 	for _, n := range c.nodes {
 		n.start()
 	}
 	for _, r := range c.ledger.all {
-		if c.cannotVouch(r) {
+		if c.cannotVouch(r, rebooted) {
 			c.count("outage-unvouched")
 			c.outage.unvouched = append(c.outage.unvouched, r.id)
 		}
