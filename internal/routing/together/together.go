@@ -134,14 +134,41 @@ func (r *Read) hear(i int, resp wire.Response, err error) {
 
 func (r *Read) lock() {
 	r.outcomes = nil
-	r.Start((&wire.Transaction{Steps: r.Steps}).Request(), func(resp wire.Response, err error) {
+	steps, places := Distinct(r.Steps)
+	r.Start((&wire.Transaction{Steps: steps}).Request(), func(resp wire.Response, err error) {
 		if err != nil || resp.Code != wire.OK {
 			r.Done(nil, resp, err)
 			return
 		}
-		outcomes, err := wire.ReadOutcomes(resp.Value, len(r.Steps))
-		r.Done(outcomes, wire.Response{}, cmp.Or(err, r.makeRoom(min(len(resp.Value), wire.MaxOutcomeBytes), 0)))
+		read, err := wire.ReadOutcomes(resp.Value, len(steps))
+		outcomes, total := make([]wire.Outcome, len(places)), 0
+		for i := 0; i < len(places) && err == nil; i++ {
+			outcomes[i] = read[places[i]]
+			total += len(outcomes[i].Value)
+		}
+		if total > wire.MaxOutcomeBytes {
+			r.Done(nil, wire.ReadsTooMuch(), nil)
+			return
+		}
+		r.Done(outcomes, wire.Response{}, cmp.Or(err, r.makeRoom(total, 0)))
 	})
+}
+
+// Distinct returns the steps of a Read without repetitions, which is all that it may have to lock, and each step's place among those.
+func Distinct(steps []wire.Step) (distinct []wire.Step, places []int) {
+	type get struct {
+		key      string
+		keysOnly bool
+	}
+	known := make(map[get]int, len(steps))
+	for _, step := range steps {
+		g := get{string(step.Key), step.Options.Has(wire.KeysOnly)}
+		if _, found := known[g]; !found {
+			known[g], distinct = len(distinct), append(distinct, step)
+		}
+		places = append(places, known[g])
+	}
+	return distinct, places
 }
 
 func (r *Read) makeRoom(total, latest int) error {

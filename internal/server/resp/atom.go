@@ -32,14 +32,20 @@ func newAtom(conditions []wire.Condition, members ...*command) *command {
 	for _, m := range members {
 		t.Steps = append(t.Steps, m.steps()...)
 	}
-	if err := t.Check(); err != nil {
+	commits := t.Changes() || len(conditions) > 0 || slices.ContainsFunc(t.Steps, func(s wire.Step) bool { return s.Options.Has(wire.ReturnTTL) })
+	err := t.Check()
+	if err != nil && !commits {
+		t.Steps, _ = together.Distinct(t.Steps)
+		err = t.Check()
+	}
+	if err != nil {
 		return refusing("ERR " + err.Error())
 	}
 	c := &command{op: wire.Get, shape: ofMembers, atom: &atom{keys: slices.Collect(t.Keys()), members: members}}
 	if t.Changes() {
 		c.op = wire.Commit
 	}
-	if t.Changes() || len(conditions) > 0 || slices.ContainsFunc(t.Steps, func(s wire.Step) bool { return s.Options.Has(wire.ReturnTTL) }) {
+	if commits {
 		c.sendAs(t.Request())
 	}
 	for _, m := range members { // The request has a copy of their values.

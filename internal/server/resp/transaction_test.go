@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,12 @@ func TestTransactionsOnARealCluster(t *testing.T) {
 	t.Run("Lua beside Redis", func(t *testing.T) { wantTheLuaOfRedis(t, at(t, 2)) })
 	t.Run("beside Redis", func(t *testing.T) { wantTheTransactionsOfRedis(t, at(t, 1)) })
 	t.Run("isolation", func(t *testing.T) { wantNoHalfSeen(t, cluster.Node(0).RESP, cluster.Node(1).RESP) })
+	t.Run("one key many times", func(t *testing.T) { // More than a transaction may have on one key.
+		c, key := at(t, 0), strings.Repeat("k", 4096)
+		c.sendRaw(encode("SET", key, "1") + encode(append([]string{"EXISTS"}, slices.Repeat([]string{key}, 1000)...)...))
+		c.expect("OK")
+		c.expect("1000")
+	})
 	t.Run("flush", func(t *testing.T) {
 		at(t, 2).script(`MSET a 1 c 2 y 3 => OK
 			DELRANGE c d => 1
