@@ -10,4 +10,17 @@ until its peers find it far behind, 1.9 s later. The planner then moves its lead
 **What was tried.** A slow node's hot range goes to its least busy voter, so it no longer meets two weak leaders in a row. A quicker verdict would also fall on nodes that have only paused, and [cascades near the limit](../decisions/link-states.md#the-cascade).
 With the slower verdicts that this called for, seeds 7, 22 and 25 of 32 fail, with 1.3 to 1.4 s.
 
+**No verdict of the planner comes soon enough.** At `23036874` those three fail, of 40. Their first slow writes were called 0.1 to 0.8 s after the load began, and waited at the client, for credit.
+A queue that stands serves the newest first, and refuses the rest after a second. So relief would have to arrive about 1.1 s after the load, while the first report that shows the trouble comes after 0.9 to 1.4 s.
+
+| A strained node that is grossly late loses its weight | Verdict, after the load began | Slowest request, seeds 7, 22, 25 |
+|---|---|---|
+| Once that has lasted for 1.5 s, as shipped | 2.4, 2.9, 2.4 s | 1.40, 1.31, 1.34 s |
+| At the first report | 0.9, 1.4, 0.9 s | 1.26, 1.31, 1.09 s |
+
+The second mends none, and in seed 7 it also convicts a second node. It was not kept. A mend needs a leader that hands over its busiest range by itself, without the planner.
+
+**Balancing can prolong it.** In seed 22 the weak node lost four ranges by election before its weight fell, and the planner sent it four leaderships within 0.12 s, the hot one among them. Requests then waited for 0.8 s again.
+A node that is strained should be given no leader by one that is not. That is not done, and would not mend these seeds, whose slowest requests come first.
+
 **Test.** `TestASuddenLoadOnAWeakLeaderIsAnsweredPromptly`, which is expected to fail.
