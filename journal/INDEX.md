@@ -249,6 +249,7 @@ Written by `go run ./tools/journal`.
 - [A full leader that heard too little kept its range, and refused every write](bugs/deaf-full-leader-keeps-its-range.md)
 - [A leader that was heard, but could not hear, kept its range silent](bugs/deaf-leader-holds-its-followers.md)
 - [Deleting small values from a full disk wedges it for good](bugs/deletes-wedge-a-full-disk.md)
+- [The simulator called a stated case of a late key a broken promise](bugs/destroyed-voter-passes-for-a-late-key.md)
 - [A sound cluster warned of an unfinished restore for ever](bugs/doubt-about-a-restore-never-ends.md)
 - [A drain of several nodes put two voters of a range in one zone](bugs/drain-crowds-zones.md)
 - [A drain called a node empty that kept the only spare copy of a rebuilt range](bugs/drain-ends-before-rebuilt-ranges-heal.md)
