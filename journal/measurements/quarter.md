@@ -189,5 +189,32 @@ From the join on, weights fell in turn again, and p99 was 70 to 440 ms. The budg
 ## The question for the ninth run
 **Does it hold through the join without that exception?**
 
+## The ninth run: relief too slow
+`90db7e94` with 45 GB. The floor's write p99 was 28 to 40 ms. No weight ran away, no answer was wrong, and all data was read back. But **242,449 requests failed,** from the cold start on, and write p99 over the whole run was about 255 ms.
+It was first even after about 220 s, and did not stay so.
+
+The load prints each second's p99 without the requests that still wait. That showed 45 to 640 ms here, so **the figures of the fifth to eighth runs, which come from those lines, flatter them.** Their failures were not counted.
+
+| Cause | Seen | Change |
+|---|---|---|
+| A partly lowered weight went through ordinary transfers, which wait for the heir's cache | A node stayed about 450 ms behind for 25 s, and gave up 8 to 14 leaders a second. Its clients' credit was 6% | While it is far behind, its excess goes without that wait |
+| Moves slowed down for any voter that was 25 ms late | That held 71% of the time: 11 ranges a second into a node. Sending them was 1.8% of the old nodes' CPU | They yield only from 100 ms, and for a quarter of the time at most |
+
 ## The question for the tenth run
 **What does `quarter` itself, with 10 GB, give after these changes?** It runs on the ninth run's machines.
+
+## The tenth run: `quarter` on very bad hosts
+`1350f311`. By then hosts took 0.5 to 2.4 cores from over half of the nodes, and the floor's write p99 was 62 to 77 ms.
+
+| ms | Write p50 | Write p99 | Read p99 | Longest stall |
+|---|---|---|---|---|
+| The first 30 s | 20.5 | 1,245 | 91 | 6,083 |
+| Before | 25.3 | 1,221 | 187 | 7,256 |
+| **Until nine tenths had moved** | 23.6 | **346, or 5.2 times the floor** | 87 | 5,940 |
+| After | 18.8 | 128 | 54 | 986 |
+
+**165 requests failed,** and 226,086 attempts were refused. No answer was wrong. It was even after 141 s and 20,987 moves, and nodes were called slow 12 times. Five old nodes were far behind by turns, and the budget covers two.
+The others took 1.4 cores and 15 ms for a write, so a larger budget might have helped here. The eighth run's heirs looked the same just before they fell, so it stays.
+
+## The question for the eleventh and twelfth runs
+**On other machines, what do `quarter` and its form with 45 GB give with prompt relief and the faster pace?**
