@@ -220,13 +220,16 @@ func whyUnfair(nodes []*holding, largestRange float64, someExcused bool) string 
 	off := func(has, share, oneRange float64) bool {
 		return math.Abs(has-share) > max(0.05*share, oneRange)+1e-6
 	}
+	part := func(h *holding) float64 { return leadersIn[h.group] / nodesIn[h.group] }
+	couldGive := func(from, to *holding) bool {
+		return from.reaches[to] && from.leaders > part(to) && off(from.leaders, part(to), 1)
+	}
 	for _, h := range nodes {
 		leaders := h.leaders - mean.leaders
-		part := func(h *holding) float64 { return leadersIn[h.group] / nodesIn[h.group] }
-		couldRelieve := func(other *holding) bool {
-			return h.reaches[other] && h.leaders > part(other) && off(h.leaders, part(other), 1)
+		couldEvenOut := func(other *holding) bool {
+			return couldGive(h, other) || leaders < 0 && other.group != h.group && couldGive(other, h)
 		}
-		hasEqualPart := (shed > 0 || someExcused) && !off(h.leaders, part(h), 1) && !slices.ContainsFunc(nodes, couldRelieve)
+		hasEqualPart := (shed > 0 || someExcused) && !off(h.leaders, part(h), 1) && !slices.ContainsFunc(nodes, couldEvenOut)
 		forLoad := sheds(h) || hasEqualPart || leaders > 0 && h.requests < mean.requests && leaders <= shed+1e-6
 		switch bytes := mean.bytes * h.share / mean.replicas; {
 		case off(h.replicas, h.share, 1):

@@ -202,3 +202,19 @@ func TestLeadersAreJudgedAmongTheNodesThatCouldTakeThem(t *testing.T) {
 		t.Error("nodes that could pass leaders on may keep a fifth more")
 	}
 }
+
+// In a large cluster the others stay within 5% of their shares all the same.
+func TestANodeThatCouldBeGivenLeadersMustHaveItsPart(t *testing.T) {
+	nodes := make([]*holding, 80)
+	for i := range nodes {
+		nodes[i] = &holding{replicas: 300, share: 300, leaders: 100, requests: 100, followers: map[*holding]bool{}}
+	}
+	idle, hot, leading := nodes[0], nodes[1], nodes[1:]
+	idle.leaders, idle.requests, hot.leaders = 0, 0, 60
+	for i, h := range leading {
+		h.followers[leading[(i+1)%len(leading)]], h.followers[idle] = true, true
+	}
+	if whyUnfair(nodes, 0, false) == "" {
+		t.Error("a node may lead nothing")
+	}
+}
