@@ -1,56 +1,63 @@
-# An independent check of the tests that changed with the mechanisms of 0.3.0
+# An independent review of the tests that changed after `a6d7991e`
 
-Every fault test of an old mechanism must still pass, or be replaced by one as strict. This check went by the diff from `d2d8ada0` to `199d9054`, and not by the reasons given for it.
-A verdict of "as strict" or "design" comes from reading, unless it has a figure. "Design" means that the promise changed on purpose.
+A test that is changed by whoever made it fail proves little. So a reviewer who had written none of the changes read every change to an existing test, script, check, kept bug, benchmark limit and CI job, up to `bba9ecba`.
+`frozen_leader_test.go` was left to another review. A verdict rests on the change and the documents, unless it gives a run.
 
-## Weakened, or failing
-| Test | What had happened | What was done |
+## Made stricter by the review
+| Test | What was found | What was done |
 |---|---|---|
-| `TestEachOperationFailsInTurn`, in both formats | **It failed from `a50727ac` on.** `Reclaim` did not stop for an entry that it had just found lost, so a placeholder replaced it. The store does tell the replica first | Fixed in the log, in `50c50487` |
-| 22 tests of the log's damage and size | Ran only in format 2. Several would have passed in format 3 by damaging its first file, which is in format 2 and holds no entry | Run in both, on the right file. Five bounds allow for padding or parity: a lone write of 1,000 bytes takes 1,488, where it took 1,088. **No loss was hidden** |
-| `TestDamageIsNeverTakenForATornTail` | Only in format 2 | Has a twin, which also cuts and zeroes each file from every sector on. Passes |
-| `TestNoSingleBitOfASegmentCostsTheLog`, `TestEachByteRotsInTurn` | Only in format 2 | Have twins, for every 31st byte. One case is worse: with both pages of parity gone, a bad bit in the sector after the last frame is reported as damage |
-| `TestNewCallsToASilentRangeWaitUnsent` | Its limit went from 1,000 calls in all to 2,052 first attempts for each node | The old test is back, and **fails**: 1,026 to 2,050 calls, against 6 or 7 before. [An open bug](../bugs/silent-range-is-sent-a-whole-credit.md) |
-| The simulator's client under load | After a seed had failed, it gave a silent node 0.5 s. The real one gives a late node 1.2 s or more | It waits as the real one does. Seed 4 of `starved` failed either way, with 5 or 18 requests, until the next row's change. With both, 12 seeds of 12 pass |
-| The same client, refused for lack of credit | It blamed the node of its previous attempt, and `f7c8bb9e` mends that | The fix is right. **Still gentler than the real client,** which fails such a call as overloaded, where this one tries another node. Not restored: that takes the real router in the simulator |
-| `TestACallThatWaitsForItsTurnHoldsUpOnlyThoseBehindIt` | Lost the other connection, and the stop | Both are back in a test of their own. Passes |
-| `TestAnUnreadableLogReachesTheLoopFromItsPool` | Deleted with the pool, though a spare loop has the same duty | Ported. Passes |
-| `TestTheLoadThatASlowPeerShedsDoesNotMakeItSeemCured` | Deleted with no successor | Ported to the weights. Passes |
-| `slow_leader_transfers` | Waited 15 s after healing, not 5 | Waits 5 s. Passes |
-| `move_to_a_slow_node_ends` | An expected failure became a pass with half the load | `drain_to_a_slow_disk_ends` has the whole load, and passes at the drain's second try. A manual move to that node is still given up |
-| `paced_snapshot_becomes_rescue` | Ran only at cluster version 0.2.0, to catch its kept bug | `paced_voter_is_needed` is the old script. Passes |
-| The simulator's check of expiry after an outage | Excuses a range with one wild clock and one voter that lacks its first deadline | Left so. It is just the case of an older open bug, which keeps its own expected failure |
-| The benchmark's "even" | Any range with 15% of a node's requests let that node lead fewer, down to 0.8 of the mean of requests. With ten leaders a node, as in `flood`, ordinary ranges have that much | The range must also be 50 times the average one |
-| The same, for a small disk | Its leaders and bytes were not judged, its share was what the cluster said, and the report did not name it | It is named as an excuse |
+| The benchmark's "even" | After a run that was not even, leaders were judged within groups that can pass them both ways. The reason was sound. But a node that leads nothing is a group by itself, so among 80 nodes, one of which had shed leaders, it passed the rule for leaders | A group below its share fails if another could give it leaders. `TestANodeThatCouldBeGivenLeadersMustHaveItsPart` failed before that |
+| `txn_plain_calls_wait` | It assumed an order for a read and an increment that wait together. Both orders are right. The 5 ms put between them after a failure mended only the usual draw: at least 5 of 12 still failed | The read that is shown has a key of its own. 40 draws of 40 pass, and its three kept bugs are caught |
+| The simulator's checksums and repairs | With five replicas, three were enough for both | All five must give checksums. All five must be repaired, unless the run has raised the setting: a nearly full node rightly refuses an added replica (seed 500000000058, with transactions) |
+| `TestBacklogsDoNotCascade` | Its peers' queues went from 20 ms to 5. Cascades happen near the limit | The old input is back in a test of its own: at most two nodes' weight is lost |
+| `TestAWeightFallsOnlyWhileOthersHaveRoom` | The late node was given a prompt moment before its backlog | The old input is back in a test of its own |
+| Deleted tests of package `health` | Two cases had no successor: a slow disk's lateness, and how soon a queue is noticed | Both are back, with their old figures |
+| `TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit` | Its keys were swapped for the atomic `MSET` | The old order runs too, as before `upgrade finish` |
 
-## Design
-| Test | The promise that changed |
+## What stays weaker
+| Test | What is lost |
 |---|---|
-| `TestOneSlowPeerDoesNotHideAnotherForLong` | A second, mildly slow node was found in 8 s. In a small cluster it keeps its leaders for as long as the first is slow, at up to six times the usual delay. `docs/guarantees.md` says so, and a new test pins both sides |
-| The other tests of the mild verdict and of `Accused`; the kept bug `leader-yields-to-one-accuser` | The planner relieves a mildly slow node, and an operator may hand it a leadership. The cases are in package `weights`. `TestNoSeverityIsWorseThanBothHealthyAndDead` keeps its limits, slow disks included, but has a planner, as do three scripts |
-| `TestASlowNodeSharesItsLeadersEqually`, `TestTheOthersGetEvenWhileANodeWaitsForItsLeaders` | Shares follow weights |
-| `TestGrowthEvensOutAllButOutsizeRanges`; "even" beside a hot range | Its leader leads less else, and the others up to 16% more, not 4%. Such times until even cannot be compared with earlier ones |
-| `TestABurstOfNewSessionsDoesNotWaitForAFloodOfNewConnections` | Passes since its flood has another credential. With the same one nothing is mended: that is a stated assumption |
-| `TestOnlyNewSessionsWaitAndNoneForLong` | The queues share one rate, so a node waits three gaps, not one |
-| Tests of scouts, overdue calls, the inbox's limits, the overdraft and delayed refusals | The ledger alone admits. Its tests, and the turnstile's, cover reads, small writes and other ranges passing |
-| `damage_on_two_of_three` | A voter with only a log votes, so the read is answered |
-| `TestStartAndWriteMakeOneLog`; `TestATornFrameThatIsWholeLeavesNothingForTheScrub` and four tests of 0.1.0's marks, only in format 2 | A batch writes no mark, and 0.1.0 never opens format 3. A disk that confirms the last batch and then drops two of its pages [looks torn](../decisions/one-sync.md) |
-| `TestAnIdleLogTakesLittleRoom`, `TestABadPageIsRebuiltAfterAPowerCutHasTornTheParity`, only in format 2 | Parity is in each segment, so 10 kB of entries take 28 kB, not up to 16. `TestATearCostsAtMostItsFrameInSectors` tears it there |
-| `TestHowLongTheLoopWaitsForTheDiskAlone`, three tests of the pool of threads | Loops wait neither for the disk nor for each other |
-| `TestABusyClientSpreadsABoundedNumberOfSendsEvenly` | A request's wait is bounded, and so a client's sends grow with the nodes |
+| [growth-refuses-a-range](../bugs/growth-refuses-a-range.md) | It was closed on two runs, with no fix, no known cause and no test. No run of the old build beside them shows that they would have met it |
+| The two tests of spare loops | They must submit writes. A node whose only running loop is stuck, and which gets only peers' messages, starts no spare. That was [chosen for its CPU](../decisions/staying-awake.md), and no promise rests on it |
+| "One pause, and what it leaves behind" | Queues of 160, 190, 130 and 1 ms had to raise no verdict. The case was dropped, and would fail: the link is behind for one heartbeat. That fits the documented half second. `TestAPauseIsNoQueue` and `one_pause_sheds_nothing` remain |
+| `TestNoisyMachinesAreSeldomCalledSlow` | It required one fall at least, to show that its noise reaches the rule. There is none. That is better behaviour, and the test says less |
+| `TestFewLargeWritesAreTakenWhileAFollowerIsBehind` | It went with its mechanism. The tests of [credit](../decisions/followers-grant-credit.md) bound what waits for a follower, but do not mix small writes with large ones |
+| Kept bugs | Of six names that are gone, five have successors. None is tied to `deposed_appends_delay_no_campaign`. Their author saw three kept bugs caught in only two draws of four. All are caught in the usual draw |
+| The simulator's `uneven`, with five replicas in unequal zones | Shares are not judged, nor the use of every zone if one has a single node |
+| A script in which the system range is rebuilt | The check of the history is left out for all ranges, and not only for that one. No older script is affected |
+| The benchmark's list of ranges | Each page has the time that the whole list had |
 
-## As strict, or stricter
-| Test | Why |
+## The drain to a slow disk
+After `drain_to_a_slow_disk_ends` failed, its load went from 64 KiB to 96. The old script still fails, since it demands that the first try be abandoned, and that try succeeds. So the script was wrong.
+Its replacement has a heavier load and the same 15 s, and `drain_to_a_disk_at_its_limit_ends` keeps the old load. Together they are **as strict**.
+
+Of draws 1 to 20, the heavier script passes all, and the other 18. In draw 11 the drain needs between 15 and 45 s. In draw 19 it is abandoned, and the old script passes. No document promises a time, or that a first try ends, so this is no open bug.
+But at that load either can happen, and each script demands one. A change that redraws this one has about one chance in ten of failing it.
+
+## Promises that were changed on purpose, and are documented
+| Test | The promise |
 |---|---|
-| `dropParity`, in three places | It adds damage, so that the same loss reaches the same code |
-| The log's model | 3,000 steps in format 3. Only the bound on size leaves out parity |
-| `TestASilentRangeTakesNoCreditAtItsNextNodeEither`, `TestABusySilentRangeLeavesTheCreditToOthers`, `TestTheExcessWaitsAndIsRefusedUnsent` | They judge the healthy range, with no time to find the other silent, and no fallback |
-| `majority_waits_for_a_long_copy` | It kills the process where it rebooted the machine, but it never passed. `answers_outlast_a_snapshot` has the reboot |
-| `repair_needs_no_warm_planner`, `frozen_node_takes_a_snapshot` | They depended on a draw that they are not about |
-| `move_begins_before_the_leaders_sync` | Two syncs of up to 300 ms could not meet its limit of 500 ms. Three of 200 ms still fail it |
-| The simulator's and chaos's histories | They leave out only the keys of transactions, which no older script uses, and which have a checker |
-| The kept bug `failed-transfer-deposes-needed-leader` | Has a new script, and the old one stays |
-| A slow disk's delay | Still once for a batch |
-| `indexInFile`, the tests of tokens, and the expected failures that became plain | They damage more, or skip less |
-| The engine's caches, the snapshots' harness, the codec, cores | Only the set-up or a signature changed |
-| CI and the benchmarks' limits | No job went, and four came. The limit beside etcd rose from 5 to 15. `thousand` on one machine is a new run |
+| The hog with a client's credential and host | An expected failure became a test of the opposite. Nothing was mended: the bug became a stated assumption |
+| A backlog of 1,100 ms, where it was 450; a slow clock is deposed; a weight falls by quarters | Slow nodes lose their leaders later than they did |
+| Tests of shunning, pardons, trials and the news of a jam | They went with their [mechanisms](../decisions/link-states.md). The faults are still tested: a deaf node, lost large packets in each direction, with TLS, and on a new link. All renamed scripts keep their commands and outputs |
+| The simulator's availability, `checkDead`, `checkOnlyServer` and `checkNothingLost` | The exceptions apply only to a range that a merge has frozen or ended. The one for availability is wider than the promise: any cut link, or any range to the left without a prompt majority, excuses a frozen range |
+| `TestWhatABudgetAllows`; the Redis tests that moved to an unfinished upgrade; `redis-multi` | Fewer writes are held back; commands on several keys are atomic; `MULTI` works |
+
+## Tests that demanded more than was ever promised
+| Test | Why the change stands |
+|---|---|
+| The simulator's `uneven`: one replica or 3%, where it was one | It is looser only for shares over 33. The promise is 5%, and balancing begins at 3% |
+| `cannotVouch` excuses a voter that is down | docs/guarantees.md had that very case before. The excuse also needs a wild clock and a reboot of every running voter, and covers only lateness |
+| `zones-crowded` lowers `zone-dead-after` | A lost zone was already documented to wait for that |
+| `TestTransactionsOnARealCluster` pauses moves and splits | A null `EXEC` after a split, or a write in vain under another leader, is documented. Its case `restarts` changes leaders. The largest commands moved to a test without the race detector |
+| `TestTheNumberOfRangesFollowsTheLiveData` | Ranges with 625 reads a second are documented not to merge. It still demands exactly two in the end |
+
+## As strict
+- **`firstKey` and `startOf`.** The false "durable" alarms came from probing a key of the next range. The key differs only where it was outside the range.
+- **`surge`.** Its limits and multiples stand. The share that is kept is harder to reach, since reads do not make up for writes. The peak can be lower, and with it the surge, and five nodes share a core where three did. So older figures do not compare. It has no passing run in this form, and the new sum has no unit test.
+- **`deep`** has less memory and twice the least rate. It has not been run whole.
+- **8 seeds under the race detector,** where there were 60. Such a run has one goroutine. The job whose shards run side by side keeps its seeds, and gains some.
+- **`new_voter_alone_ends_no_move`, the zeroing of parity, and the test without timed flushes** each restore the test's premise.
+- **Stricter:** seven expected failures are plain tests, one is gone from `tools/check`, and fewer functions may read on the loop.
+- **Two new skips:** one for client libraries that are not installed, and one on a system that gives its machine no name. The second is for neither a tool nor a flag, but its feature does not exist there.
+- The rest follow new signatures, fields and names.

@@ -15,8 +15,9 @@ const milli = time.Millisecond
 type path struct {
 	Link
 	Commits
-	counts Beat
-	now    clock.Time
+	counts   Beat
+	peerSync time.Duration
+	now      clock.Time
 }
 
 func newPath() *path {
@@ -29,7 +30,7 @@ func newPath() *path {
 func (p *path) interval(trip time.Duration) {
 	p.Probed(p.now)
 	if trip > 0 {
-		p.Answered(p.now.Add(trip), p.now, 0)
+		p.Answered(p.now.Add(trip), p.now, p.peerSync)
 	}
 	p.now = p.now.Add(200 * milli)
 	p.Heard(p.now, p.counts)
@@ -105,6 +106,27 @@ func TestLatenessIgnoresOnePause(t *testing.T) {
 		if got := p.Lateness(); got != want {
 			t.Errorf("round trips of %d ms give %v", trips, got)
 		}
+	}
+}
+
+func TestAnEighthOfASyncCountsAsLateness(t *testing.T) {
+	p := newPath()
+	p.peerSync = 80 * milli
+	for range 5 {
+		p.interval(2 * milli)
+	}
+	if got := p.Lateness(); got != 11*milli {
+		t.Errorf("a queue of 1 ms and syncs of 80 ms give %v", got)
+	}
+}
+
+func TestALongQueueIsNoticedByTheThirdHeartbeat(t *testing.T) {
+	p := newPath()
+	for _, queue := range []time.Duration{110, 150, 190} {
+		p.interval(milli + queue*milli)
+	}
+	if got := p.State(true); got != Behind {
+		t.Errorf("it is %v", got)
 	}
 }
 

@@ -121,6 +121,35 @@ func TestBacklogsDoNotCascade(t *testing.T) {
 	want(t, "once the others have no queues", m.run(tick), 0, 0, 0, 1, 1, 1)
 }
 
+func TestBacklogsDoNotCascadeNearTheLimit(t *testing.T) {
+	m := newMesh(20, 20, 20, 20, 20, 20)
+	lostAfter := func(d time.Duration) (lost float64) {
+		for _, weight := range m.run(d) {
+			lost += 1 - weight
+		}
+		return lost
+	}
+	for id := range ranges.NodeID(5) {
+		m.behind = append(m.behind, id+1)
+		if lost := lostAfter(time.Second); lost > 2 {
+			t.Errorf("%d backlogs have taken the weight of %v nodes", len(m.behind), lost)
+		}
+	}
+	m.queuesMs[2] = 500
+	if lost := lostAfter(time.Minute); lost != 2 {
+		t.Errorf("lasting backlogs have taken the weight of %v nodes, and not of two", lost)
+	}
+}
+
+func TestABacklogOfALongLateNodeTakesItsWeightInAnOverload(t *testing.T) {
+	m := newMesh(60, 60, 60, 390)
+	m.busy = 0.9
+	m.run(time.Minute)
+	m.behind = []ranges.NodeID{4}
+	want(t, "at once", m.run(tick), 1, 1, 1, 0.75)
+	want(t, "three steps later", m.run(3*stepGap), 1, 1, 1, 0)
+}
+
 func TestNearTheLimitAWeightFallsBySteps(t *testing.T) {
 	m := newMesh(12, 12, 12, 500)
 	want(t, "after a short delay", m.run(2*time.Second), 1, 1, 1, 0.75)

@@ -52,11 +52,15 @@ func (c *cluster) await(checks ...func() (complaint string)) {
 	}
 }
 
-// checkRepairs requires that every range get back three voters that have all that it
+// checkRepairs requires that every range get back all its voters, with all that it
 // has committed so far, and answer meanwhile. Clients go on writing.
 func (c *cluster) checkRepairs() {
 	c.count("repairs-checked")
 	c.checkAvailable()
+	voters := c.replicas
+	if c.counts["replicas-set-to-5"] > 0 { // A nearly full node takes a repair, but no replica that the setting adds.
+		voters = ranges.Copies
+	}
 	for _, r := range c.ledger.all {
 		committed := r.last
 		c.await(func() string {
@@ -68,7 +72,7 @@ func (c *cluster) checkRepairs() {
 					}
 				}
 			}
-			if !r.ended && sound < ranges.Copies {
+			if !r.ended && sound < voters {
 				return fmt.Sprintf("%v is not repaired", r.latest())
 			}
 			return ""
@@ -220,7 +224,7 @@ func (c *cluster) checkChecksums() {
 		var nonce uint64
 		var asked time.Duration
 		c.await(func() string {
-			if r.ended || c.compareChecksums(r.id, nonce) >= ranges.Copies {
+			if r.ended || c.compareChecksums(r.id, nonce) >= c.replicas {
 				return ""
 			}
 			if p := c.node(r.leader.Node).process; p != nil && (nonce == 0 || c.now-asked > time.Second) {
