@@ -141,6 +141,8 @@ type file struct {
 	number  fileNumber
 	size    int64
 	discard bool // It must be deleted rather than reused.
+
+	balancesFrom Position // No frame before this is balanced, however large.
 }
 
 // A segment is the part of the stream that one file holds.
@@ -171,7 +173,7 @@ func (s *segment) noteKind(at Position, kind raftpb.EntryType) {
 }
 
 // frameAfter returns where the frame begins that follows f, which is one of s.
-func (s *segment) frameAfter(f frame) Position { return f.start + s.number.span(len(f.bytes)) }
+func (s *segment) frameAfter(f frame) Position { return f.start + s.span(f.start, len(f.bytes)) }
 
 // capacity returns how many bytes of frames f takes without growing.
 func (f file) capacity() int64 {

@@ -67,7 +67,7 @@ func (r *recovery) readParts() (parts []*Log, err error) {
 				part = &recovery{Log: newLog(r.fs, r.opts), mark: mark{synced: math.MaxUint64}}
 				part.salt, part.pending.start, parts = r.mark.salt, at, append(parts, part.Log)
 			}
-			part.segments, part.content = append(part.segments, new(s)), r.content
+			part.segments, part.content, part.raw = append(part.segments, new(s)), r.content, r.raw
 			next, _ := part.replaySegment() // A record that does not follow ends the part, like any damage.
 			if err := part.saveMend(); err != nil {
 				return nil, err

@@ -22,6 +22,7 @@ import (
 //
 // That is a second request to the disk, so a frame of over a page is balanced instead: it ends with a page's worth of sectors that
 // bring its own exclusive or to zero. It then mends itself, and changes no parity. See journal/decisions/one-sync.md.
+// Early builds of 0.3.0 balanced no frame, which its stamps show: see noteUnbalanced.
 const (
 	sectorBytes = 512
 	bodyBytes   = sectorBytes - 16
@@ -54,11 +55,11 @@ func (n fileNumber) alignment() Position {
 }
 
 // span returns the distance from the start of a frame of so many bytes to that of the next.
-func (n fileNumber) span(bytes int) Position {
-	if n.stamped() {
+func (f file) span(start Position, bytes int) Position {
+	if f.number.stamped() && start >= f.balancesFrom {
 		return Position(frameSectors(bytes)) * bodyBytes
 	}
-	return roundUp(Position(bytes), headerBytes)
+	return roundUp(Position(bytes), f.number.alignment())
 }
 
 // offsetOf returns where the file has the byte that lies so far into its segment.

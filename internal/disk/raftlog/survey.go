@@ -171,6 +171,23 @@ func (v *survey) pages(used int, wanted func(i int) bool) repair {
 	return r
 }
 
+// noteUnbalanced takes a frame that replay has accepted. If it is large, and its stamp counts only
+// its own sectors, the next frame follows at once. It lies in two pages or more, so one bad page cannot hide that.
+func (r *recovery) noteUnbalanced(f frame) {
+	head, own := r.head(), sectorsFor(len(f.bytes))
+	for i := 0; i < own && f.stamp().balanced(); i++ {
+		place := placeOf(sectorsFor(f.start-head.start) + i)
+		st, _ := r.salt.stamper(head.number).read(r.raw[place*sectorBytes:], place)
+		switch st {
+		case f.stamp():
+			return
+		case stamp{f.start, own}:
+			head.balancesFrom = f.end()
+			return
+		}
+	}
+}
+
 // closeSurvey follows the replay of a segment in format 3, and notes what must be written to it. last has no bytes if the segment is empty.
 func (r *recovery) closeSurvey(last frame, isHead bool) {
 	v := r.survey
@@ -193,7 +210,7 @@ func (r *recovery) closeSurvey(last frame, isHead bool) {
 		return lastFrom <= i && i <= used || isHead && i > used && v.sectors[i].state != oldSector
 	})
 	for turn := range 2 {
-		page := v.stamper.parityPage(make([]byte, pageBytes), turn, &v.segment.parity, last.stamp())
+		page := v.stamper.parityPage(make([]byte, pageBytes), turn, &v.segment.parity, stamp{last.start, used - lastFrom})
 		end.writes = append(end.writes, page)
 		if !isHead && slices.ContainsFunc(v.parity[turn*pageSectors:][:pageSectors], isDamaged) && !slices.Contains(r.unwritable, v.number) {
 			rebuilt.writes = append(rebuilt.writes, page)
