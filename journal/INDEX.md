@@ -526,6 +526,7 @@ Written by `go run ./tools/journal`.
 - [Two full disks kept a leader whose appends were lost](bugs/two-full-disks-keep-a-mute-leader.md)
 - [Two histories failed the check of linearizability, and were lost](bugs/two-histories-were-not-cleared.md)
 - [Two senders each had a snapshot stopped](bugs/two-senders-stop-two-snapshots.md)
+- [A log from before large frames were balanced passed for damaged](bugs/unbalanced-frames-passed-for-damage.md)
 - [Unfinished TLS messages take a node past its memory](bugs/unfinished-tls-messages.md)
 - [A store that was set aside did not count as damage, if its identity could not be read](bugs/unidentified-store-is-no-damage.md)
 - [Copies of a directory that never joined wait for ever](bugs/unjoined-clones-wait.md)
