@@ -93,7 +93,8 @@ func TestStoredLogsOpenWholeAndGoOnInSectors(t *testing.T) {
 			add(l.Group(2), size)
 			flush(t, l)
 			sizes = append(sizes, size)
-			if scrub(l); l.DamagedFiles() != 0 {
+			scrub(l)
+			if l.DamagedFiles() != 0 {
 				t.Fatalf("with %d entries, %d files pass for damaged", len(sizes), l.DamagedFiles())
 			}
 		}
