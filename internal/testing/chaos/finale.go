@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -36,18 +37,18 @@ func (r *run) finale(ctx context.Context) error {
 }
 
 // outage takes the majority from some ranges, but not from the system range, so that status goes on
-// answering. It kills one node and isolates another, whose leaders must give up. It then kills that
+// answering. It kills one node, or two with five replicas, and isolates another, whose leaders must give up. It then kills that
 // one too, since a write through a Redis port may stay undecided while any link is cut.
 func (r *run) outage(ctx context.Context, rng *rand.Rand) error {
-	isolated, killed, found := r.majorityToTake(rng)
-	if !found {
+	taken := r.majorityToTake(rng)
+	if taken == nil {
 		return nil
 	}
-	both := []slot{isolated, killed}
-	r.note("of %v, isolate the first and kill the second for %.1fs", r.names(both), outageIsolation.Seconds())
+	isolated := taken[0]
+	r.note("of %v, isolate the first and kill the rest for %.1fs", r.names(taken), outageIsolation.Seconds())
 	r.set(func(c *condition) { c.cutOff = true }, isolated)
 	r.joinAt[isolated] = r.now() + healTime // Killing it ends the isolation.
-	r.kill(killed)
+	r.kill(taken[1:]...)
 	if err := r.pass(ctx, outageIsolation); err != nil {
 		return err
 	}
@@ -56,11 +57,11 @@ func (r *run) outage(ctx context.Context, rng *rand.Rand) error {
 	if err := r.pass(ctx, outageDeath); err != nil {
 		return err
 	}
-	return r.start(ctx, both...)
+	return r.start(ctx, taken...)
 }
 
-// majorityToTake finds two voters of a range to which the Go client writes, and without which the system range has a majority.
-func (r *run) majorityToTake(rng *rand.Rand) (a, b slot, found bool) {
+// majorityToTake finds most voters of a range to which the Go client writes, and without which the system range has a majority.
+func (r *run) majorityToTake(rng *rand.Rand) []slot {
 	s, all := r.scene(), r.trace.latest()
 	system := all[0] // It has the lowest ID.
 	for _, i := range rng.Perm(len(r.load.knocks)) {
@@ -68,14 +69,16 @@ func (r *run) majorityToTake(rng *rand.Rand) (a, b slot, found bool) {
 			if knock := r.load.knocks[i]; knock.frontend != noSlot || !d.Span.Contains([]byte(knock.key)) {
 				continue
 			}
-			for j, first := range d.Replicas {
-				second := d.Replicas[(j+1)%len(d.Replicas)]
-				a, b = s.slotOf(first.Node), s.slotOf(second.Node)
-				if a != noSlot && b != noSlot && system.Quorum(func(v ranges.Replica) bool { return v.Node != first.Node && v.Node != second.Node }) {
-					return a, b, true
+			for _, j := range rng.Perm(len(d.Replicas)) {
+				var taken []slot
+				for k := range len(d.Replicas)/2 + 1 {
+					taken = append(taken, s.slotOf(d.Replicas[(j+k)%len(d.Replicas)].Node))
+				}
+				if !slices.Contains(taken, noSlot) && system.Quorum(func(r ranges.Replica) bool { return !slices.Contains(taken, s.slotOf(r.Node)) }) {
+					return taken
 				}
 			}
 		}
 	}
-	return noSlot, noSlot, false
+	return nil
 }
