@@ -147,6 +147,14 @@ func (s *Schedule) RivalStands(v View, rival ranges.Replica) {
 	}
 }
 
+// Outdated notes that this replica's try has failed because it had missed a term. It leaves time for an election
+// that may be under way. Two whole backoffs would outlast the wait of a leader that was ignored, and that would win again.
+func (s *Schedule) Outdated(now clock.Time) {
+	if soon := now.Add(2 * Timeout); s.tries > 0 && !s.slotted && !s.wasIgnored {
+		s.at = min(s.at, soon)
+	}
+}
+
 // Hurry makes the next try due at now.
 func (s *Schedule) Hurry(now clock.Time) { s.at = now }
 

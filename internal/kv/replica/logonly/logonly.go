@@ -173,10 +173,14 @@ func Tail(o *view.Own, request *raftpb.Message, candidatesCommit ranges.Index) *
 }
 
 // TakeTail returns a Tail as Raft is to see it, or nil. A replica of a later term takes one only to extend
-// its log: it may have told that term's leader of entries that the tail would replace.
+// its log: it may have told that term's leader of entries that the tail would replace. And that leader may have
+// replaced the entry that the tail follows, which is no fork.
 func TakeTail(o *view.Own, tail *raftpb.Message) *raftpb.Message {
 	term := ranges.Term(tail.GetTerm())
-	if tail.GetType() != raftpb.MsgApp || (term < o.Term && ranges.Index(tail.GetIndex()) != o.Log.Last()) {
+	lastTerm, _ := o.Log.Term(o.Log.Last())
+	sameEntry := ranges.Term(tail.GetLogTerm()) == lastTerm || mutant.On("outdated-tail-passes-for-a-fork")
+	extends := ranges.Index(tail.GetIndex()) == o.Log.Last() && sameEntry
+	if tail.GetType() != raftpb.MsgApp || (term < o.Term && !extends) {
 		return nil
 	}
 	m := raftgroup.NewMessage(raftpb.MsgApp, ranges.ReplicaID(tail.GetFrom()), o.Self, max(term, o.Term))
