@@ -376,6 +376,7 @@ Written by `go run ./tools/journal`.
 - [`backup` exits with 0 although its manifest went to another disk](bugs/manifest-on-another-disk.md)
 - [Thousands of clients, or a flood of lookups, collapse a cluster](bugs/many-clients-collapse.md)
 - [A voter that missed a split deleted the only copy of the other part](bugs/missed-split-deletes-the-other-part.md)
+- [An ignored leader won again, since its only rival had missed a term](bugs/missed-term-costs-a-second-backoff.md)
 - [A move never ended if its target stayed a megabyte behind](bugs/move-never-catches-up.md)
 - [`drover move` said "Moved" for another command's move](bugs/move-takes-another-for-its-own.md)
 - [A move's target took the term from a voter whose election was slow, and was faulty too](bugs/moves-target-takes-a-voters-term.md)
@@ -405,6 +406,7 @@ Written by `go run ./tools/journal`.
 - [One link lost its large packets, and the ranges that needed it stayed down](bugs/one-link-loses-large-packets.md)
 - [A few seconds of failed reads make a salvage give up all of a node's data](bugs/outage-gives-up-all-data.md)
 - [A few seconds of failed reads retire sound stores](bugs/outage-retires-sound-stores.md)
+- [A node stopped as if its log had forked, when a follower passed on an outdated entry](bugs/outdated-tail-passes-for-a-fork.md)
 - [An overload of all nodes cost every idle range its leader](bugs/overload-shuns-every-node.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
