@@ -77,3 +77,14 @@ Seed 881 of the first had been redrawn, and its bug is still open. `tools/check`
 | 15 | Had not ended |
 
 None showed a wrong answer or a lost write. Neither failure was run again.
+
+## With five replicas, merges and backups of one instant
+The list grew to 79 promises, and the check by eleven scenarios, all of which passed. `moves-needs-snapshots` passed without its expected failure, which is gone. `zones-crowded` sets `zone-dead-after`, and keeps its limits.
+About half of the older scenarios ran, with seed 1, on builds from `6d5d48d8` on. They ran two at a time on four cores that other work shared, with their data in memory. None showed a loss or a wrong answer. These failed, and were not run again:
+
+| Scenario | Build | What failed | What is known |
+|---|---|---|---|
+| `slow-two` | `b7fb4404` | Of two nodes stopped for 75% of the time, one was called slow after 6.5 s, and the other not in 20 s | In one run each, both led nothing after 7.8 s with 0.2.0, and after 10.0 s with `a6d7991e` |
+| `slow-two` | `b7fb4404`, `a6d7991e` | `wait --even` returned while a node that was still marked slow led nothing | `status` excused it by name. Unlike `slow-one`, the scenario does not first wait for the mark to go, so this is probably its own fault |
+| `slow-one` | `cdeb99fa` | A node stopped for 50% of the time kept its leaders for all 11 s | Another had lost its weight 11 s before, and peers waited 4 to 6 ms. The documented rules allow that. An idle machine may pass |
+| `overload-large-values` | `b7fb4404` | A light client went 7.7 s without a write to one range. One small write took 6.4 s, and succeeded | The checker stood still for 0.33 s at most. Whether nodes with cores of their own do the same is not known |
