@@ -87,4 +87,4 @@ About half of the older scenarios ran, with seed 1, on builds from `6d5d48d8` on
 | `slow-two` | `b7fb4404` | Of two nodes stopped for 75% of the time, one was called slow after 6.5 s, and the other not in 20 s | In one run each, both led nothing after 7.8 s with 0.2.0, and after 10.0 s with `a6d7991e` |
 | `slow-two` | `b7fb4404`, `a6d7991e` | `wait --even` returned while a node that was still marked slow led nothing | `status` excused it by name. Unlike `slow-one`, the scenario does not first wait for the mark to go, so this is probably its own fault |
 | `slow-one` | `cdeb99fa` | A node stopped for 50% of the time kept its leaders for all 11 s | Another had lost its weight 11 s before, and peers waited 4 to 6 ms. The documented rules allow that. An idle machine may pass |
-| `overload-large-values` | `b7fb4404` | A light client went 7.7 s without a write to one range. One small write took 6.4 s, and succeeded | The checker stood still for 0.33 s at most. Whether nodes with cores of their own do the same is not known |
+| `overload-large-values` | `b7fb4404` | A light client went 7.7 s without a write to one range. One small write took 6.4 s, and succeeded | The checker stood still for 0.33 s at most. With `a6d7991e`, on a busier machine, the gap was 25 s. Whether nodes with cores of their own do the same is not known |
