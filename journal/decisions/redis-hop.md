@@ -18,6 +18,19 @@ A node has one such *timekeeper*, chosen at random. Reads wait for it only while
 Two more changes came with it. The loops take in the answers to forwarded requests after their own sends, where a goroutine was woken for each peer. And `clock.Now` makes its system call only once in 125 µs.
 *A wrong turn:* between those calls it first ran at seven eighths of Go's clock, so as never to step back. A timeout then ended 2 µs early. It runs at full speed, and has a floor.
 
+## An independent check of the timekeeper
+It found no stale read.
+- **A freeze at any point.** The peer reads its clock after the question, and so after the read began. The voucher counts from an earlier arrival by the peer's clock alone, and serves only a heartbeat sent after that arrival. A freeze after the answer only delays a read whose lease held during its call.
+- **A delayed answer** vouches only for the reads that asked for it, since a connection never gives out an ID twice, and keeps its own readings.
+- **The cheaper clock** is out by about 125 µs at most. Vouchers allow 1 ms for ties, and the margin for drift has over 10 ms to spare.
+- **What was given up:** the timekeeper is any peer with another boot ID, so it may be a guest of the leader's own host, and be frozen with it. A confirmation assumed nothing.
+
+*No test of running nodes covered it.* The frozen leader was cut off from all its peers, and passed although the voucher was made to use the leader's own clock.
+`TestAFrozenLeaderThatReachesItsTimekeeperGivesNoStaleRead` read the old value in three runs of three with that bug. The simulator still has no timekeeper.
+
+*A test had allowed 5 confirmed reads in 20,* for some that nobody had traced. Its own look at `/metrics` made them: the planner's node reads the record of a restore for that. In 108 rounds there was one each, and none was the Redis port's. The test now expects just that one.
+The planner's and backups' reads do not pass the frontend, so no timekeeper vouches for them.
+
 ## What they gained together
 Four nodes and their load shared four cores of a crowded machine, with 19,000 requests a second and files in memory. Each row is one run of 15 s before any move. The machine was quieter during the last two, so compare the ratios.
 

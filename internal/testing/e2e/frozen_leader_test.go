@@ -29,7 +29,7 @@ func TestALeaderWhoseClockLosesTimeGivesNoStaleRead(t *testing.T) {
 					t.Fatalf("got %+v", resp)
 				}
 			}
-			awaitTimekeeper(t, old, "old")
+			awaitTimekeeper(t, c.cluster, old, "old")
 			c.proxies[old.Index].SlowClock(share)
 			time.Sleep(50 * time.Millisecond) // For the node to hear of that.
 			defer c.isolate(old)()
@@ -50,6 +50,52 @@ func TestALeaderWhoseClockLosesTimeGivesNoStaleRead(t *testing.T) {
 				t.Error("the leader's own Redis port reads the old value")
 			}
 		})
+	}
+}
+
+// Here the leader is cut off only from its followers, and the peer that it asks for the time goes on answering.
+func TestAFrozenLeaderThatReachesItsTimekeeperGivesNoStaleRead(t *testing.T) {
+	needsCores(t, 2)
+	c := startFaulty(t, 3)
+	c.wait("--even")
+	c.run("moves", "pause")
+	c.run("put", "k", "old")
+	old := c.leaderOf("k")
+	awaitTimekeeper(t, c.cluster, old, "old")
+
+	// Steady reads keep the timekeeper, while both followers move to other nodes.
+	reader, err := net.Dial("tcp", old.RESP)
+	check(t, err)
+	defer reader.Close()
+	go func() {
+		for clock.Sleep(t.Context(), 50*time.Millisecond) {
+			fmt.Fprint(reader, "GET k\r\n")
+		}
+	}()
+	peers := c.others(old)
+	followers, err := c.Add(testContext(t), len(peers))
+	check(t, err)
+	for i, from := range peers {
+		c.run("move", c.ranges("--key", "k")[0].ID.String(), "--from", from.ID().String(), "--to", followers[i].ID().String(), "--wait")
+	}
+
+	c.proxies[old.Index].SlowClock(1)
+	defer c.proxies[old.Index].SlowClock(0)
+	for _, n := range followers {
+		c.apart.Store(n.Listen, true)
+	}
+	defer c.apart.Clear()
+	if reply := askRedis(t, old, "GET k"); reply != "old" {
+		t.Skipf("the leader or its timekeeper changed on the way: without the followers, GET got %q", reply)
+	}
+	eventually(t, func() error {
+		if reply := askRedis(t, followers[0], "SET k new"); reply != "+OK" {
+			return fmt.Errorf("SET got %q", reply)
+		}
+		return nil
+	})
+	if askRedis(t, old, "GET k") == "old" {
+		t.Error("the leader's own Redis port reads the old value")
 	}
 }
 
@@ -82,20 +128,24 @@ func TestOnlyReadsThatNobodyVouchesForAreConfirmed(t *testing.T) {
 		if native, redis := confirmedOf(t, c); native < 1 || native > reads/2 {
 			t.Errorf("confirmed %v native reads, and %v of the Redis port", native, redis)
 		}
-		awaitTimekeeper(t, c.leaderOf("k"), "v")
+		awaitTimekeeper(t, c, c.leaderOf("k"), "v")
 	})
 }
 
 // awaitTimekeeper reads "k" through its leader's Redis port, until a peer's clock vouches for that.
-func awaitTimekeeper(t *testing.T, leader *localcluster.Node, want string) {
+func awaitTimekeeper(t *testing.T, c cluster, leader *localcluster.Node, want string) {
 	eventually(t, func() error {
+		plans := c.ByID(c.status().Planner) == leader
 		before := metric(t, leader, "drover_reads_confirmed_total")
+		if plans { // Its metrics include the status, for which it reads the system range once.
+			before++
+		}
 		for range 20 {
 			if got := askRedis(t, leader, "GET k"); got != want {
 				t.Fatalf("read %q", got)
 			}
 		}
-		if confirmed := metric(t, leader, "drover_reads_confirmed_total") - before; confirmed > 5 { // The node makes a few reads of its own.
+		if confirmed := metric(t, leader, "drover_reads_confirmed_total") - before; confirmed != 0 {
 			return fmt.Errorf("%v of 20 reads were confirmed", confirmed)
 		}
 		return nil
