@@ -1,6 +1,6 @@
 # An independent review of the tests that changed after `a6d7991e`
 
-A test that is changed by whoever made it fail proves little. So a reviewer who had written none of the changes read every change to an existing test, script, check, kept bug, benchmark limit and CI job, up to `bba9ecba`.
+A test that is changed by whoever made it fail proves little. So a reviewer who had written none of the changes read every change to an existing test, script, check, kept bug, benchmark limit and CI job, up to `ab393f06`.
 `frozen_leader_test.go` was left to another review. A verdict rests on the change and the documents, unless it gives a run.
 
 ## Made stricter by the review
@@ -26,6 +26,7 @@ A test that is changed by whoever made it fail proves little. So a reviewer who 
 | The simulator's `uneven`, with five replicas in unequal zones | Shares are not judged, nor the use of every zone if one has a single node |
 | A script in which the system range is rebuilt | The check of the history is left out for all ranges, and not only for that one. No older script is affected |
 | The benchmark's list of ranges | Each page has the time that the whole list had |
+| `TestAFrozenLeaderThatReachesItsTimekeeperGivesNoStaleRead`, which is new | It skips itself if the leader or its timekeeper changes during the setup. That is no missing tool or flag, and a change that always spoiled the setup would go unnoticed |
 
 ## The drain to a slow disk
 After `drain_to_a_slow_disk_ends` failed, its load went from 64 KiB to 96. The old script still fails, since it demands that the first try be abandoned, and that try succeeds. So the script was wrong.
@@ -58,6 +59,6 @@ But at that load either can happen, and each script demands one. A change that r
 - **`deep`** has less memory and twice the least rate. It has not been run whole.
 - **8 seeds under the race detector,** where there were 60. Such a run has one goroutine. The job whose shards run side by side keeps its seeds, and gains some.
 - **`new_voter_alone_ends_no_move`, the zeroing of parity, and the test without timed flushes** each restore the test's premise.
-- **Stricter:** seven expected failures are plain tests, one is gone from `tools/check`, and fewer functions may read on the loop.
+- **Stricter:** the closing outage of `chaos` takes a majority of five too, seven expected failures are plain tests, one is gone from `tools/check`, and fewer functions may read on the loop.
 - **Two new skips:** one for client libraries that are not installed, and one on a system that gives its machine no name. The second is for neither a tool nor a flag, but its feature does not exist there.
 - The rest follow new signatures, fields and names.
