@@ -144,6 +144,7 @@ Written by `go run ./tools/journal`.
 - [The first runs of `crowd` and `zones`](measurements/first-crowd-and-zones.md)
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
 - [`full` at full size](measurements/full-size.md)
+- [Growth on one disk, beside release 0.2.0](measurements/grow-beside-0.2.0.md)
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
 - [An independent check of old disks, frozen clocks and expiry](measurements/independent-check-of-disks-and-clocks.md)
 - [An independent check of founding, restores, the Redis port, recovery and upgrades](measurements/independent-check-of-founding-restores-and-upgrades.md)
