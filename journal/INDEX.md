@@ -162,6 +162,7 @@ Written by `go run ./tools/journal`.
 - [Many small changes against the tail, tried all at once](measurements/tail-trials.md)
 - [Changes to fault tests since 0.2.0, checked](measurements/test-changes-0.3.md)
 - [An independent review of the tests that changed after `a6d7991e`](measurements/test-changes-of-0.3.md)
+- [An independent check of the tests that changed with the mechanisms of 0.3.0](measurements/test-changes-with-loops-and-ledger.md)
 - [Changes to fault tests, checked](measurements/test-changes.md)
 - [Valkey beside Drover, as durably as it can run](measurements/valkey.md)
 - [Where the slowest writes were](measurements/wake-ups.md)
