@@ -1,0 +1,7 @@
+# The reference case on 80 cloud VMs of 4 cores
+
+## The question
+The reference case has not been run since the hot path was rewritten, and never on machines of 4 cores. [A quarter of it](quarter.md) holds, but misses some limits when its nodes have this much data.
+Twenty machines cannot show what 48 → 80 adds: a planner with 70,000 ranges, clients that spread their batches over 80 nodes, and the worst hosts of a larger draw.
+
+**Does the growth hold at full size, and which limits does it miss, and why?**
