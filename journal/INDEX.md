@@ -143,6 +143,7 @@ Written by `go run ./tools/journal`.
 - [Comparing with etcd](measurements/etcd.md)
 - [The first runs of `crowd` and `zones`](measurements/first-crowd-and-zones.md)
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
+- [The reference case on 80 cloud VMs of 4 cores](measurements/full-on-four-cores.md)
 - [`full` at full size](measurements/full-size.md)
 - [Growth on one disk, beside release 0.2.0](measurements/grow-beside-0.2.0.md)
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
