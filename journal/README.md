@@ -1,7 +1,7 @@
 # The journal
 
 Why Drover is built as it is. Each entry gives a problem, what was tried, the figures, and what failed. Entries describe the
-commit that they name, and are not kept up to date: for how things stand, read [docs/](../docs/architecture.md).
+commit that they name, and are not kept up to date: for how things stand, read [docs/](../docs/internals/architecture.md).
 Many use names that have since changed: see [Old words](#old-words).
 
 | Folder | An entry is |

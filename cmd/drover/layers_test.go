@@ -10,11 +10,11 @@ import (
 	"testing"
 )
 
-// The table of packages in docs/architecture.md is the rule, so it cannot go stale.
+// The table of packages in docs/internals/architecture.md is the rule, so it cannot go stale.
 func TestImportsPointDownTheListOfPackages(t *testing.T) {
 	const module = "github.com/drover-kv/drover/"
 	root := os.DirFS("../..")
-	doc, err := fs.ReadFile(root, "docs/architecture.md")
+	doc, err := fs.ReadFile(root, "docs/internals/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,7 +4,7 @@ Status: open.
 
 **Open.**
 
-**How it shows.** At `054a3ef`, eight starved nodes of 80 [failed 560,448 requests](../../docs/performance.md#an-independent-check), and a range took no write for 38 s. That was not run again at that size. In the simulator, a range still takes no write for 5 s if two of its voters get messages faster than they can handle them.
+**How it shows.** At `054a3ef`, eight starved nodes of 80 [failed 560,448 requests](../measurements/performance-before-0.3.0.md#an-independent-check), and a range took no write for 38 s. That was not run again at that size. In the simulator, a range still takes no write for 5 s if two of its voters get messages faster than they can handle them.
 
 **Cause.** A starved node answers its heartbeats, but all else waits in its queue. A range that needs it waits too.
 

@@ -30,8 +30,8 @@ and saw a million requests fail and 189,000 writes end as unknown.
 The code is only about 90 lines shorter in all, which is less than we had hoped.
 
 ## Both sides, measured
-`drover bench surge`, on 8-core cloud VMs with 3 nodes that grow to 4, and 3,000 ranges. [benchmark.md](../../docs/benchmark.md#overload) describes the run.
-The window's runs had 1.1 GB and the credits' 1.6 GB, and the VMs' speed varies by half, so only large differences count. The records are `surge-*.json` in [docs/results](../../docs/results).
+`drover bench surge`, on 8-core cloud VMs with 3 nodes that grow to 4, and 3,000 ranges. [benchmark.md](../../docs/internals/benchmark.md#overload) describes the run.
+The window's runs had 1.1 GB and the credits' 1.6 GB, and the VMs' speed varies by half, so only large differences count. The records are `surge-*.json` in [the reports](../measurements/results).
 
 | Natively | The window, one run | Credits, `13b0787`, three runs | Limit |
 |---|---|---|---|
@@ -123,7 +123,7 @@ We had put the misses of `surge` down to the load generator. That was only part 
 
 These are all the runs, each with 3 nodes that grow to 4 on an 8-core cloud VM. That leaves the load 4 cores, or 7 at ten times, where the full run has 23. With the usual mix it then often cannot make its requests,
 and † marks a p99 of which the load's own lag was over half. So we also ran a mix of two writes to each read, whose peak is a third as many requests. Misses are bold, and times are in ms unless marked.
-No request failed in any run, no write ended as unknown, and no answer was wrong. The runs gave the growth only 10 to 30 s, so none got even. The records are in [surge-no-bypass.json](../../docs/results/surge-no-bypass.json).
+No request failed in any run, no write ended as unknown, and no answer was wrong. The runs gave the growth only 10 to 30 s, so none got even. The records are in [surge-no-bypass.json](../measurements/results/surge-no-bypass.json).
 
 | Changes | Mix | 1.6 times: answers ÷ peak | p99 | While a node joins: answers ÷ peak | p99 | Ten times: answers ÷ peak | p99 | Elections | Until p99 is normal, s |
 |---|---|---|---|---|---|---|---|---|---|

@@ -12,7 +12,7 @@ eight writers, and the restores held 3,219, 3,592 and 4,913.
 | Versions of keys, read as of a timestamp | No pause, and a restart loses nothing | Every write and every read would pay, for ever |
 | **Hold all nodes, and release them** | No clock, no format, and one comparison for each batch that is applied | Writes wait for a round trip. A restart loses the node's frozen data |
 
-[protocol.md](../../docs/protocol.md#one-instant) has the rules. A node takes one snapshot of its engine for all its ranges. Intents that had committed are written into the parts as plain keys, so the files and the restore are unchanged, and 0.2.0 reads them.
+[protocol.md](../../docs/internals/protocol.md#one-instant) has the rules. A node takes one snapshot of its engine for all its ranges. Intents that had committed are written into the parts as plain keys, so the files and the restore are unchanged, and 0.2.0 reads them.
 
 ## Whose copy counts
 The design that had been checked in a model took a range from its leader, if that still had its lease when it was released. A growing cluster always has some transfer of leadership under way, and a transfer ends the lease. So that design had to

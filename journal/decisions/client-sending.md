@@ -59,7 +59,7 @@ Reads are as fast or faster. With 1,024 writers, three pairs of four were 7 to 1
 ## On 24 machines
 24 cloud VMs of 4 cores held 34,992 ranges and 4 GB, at `31ebe43`. Five load machines sent 120,000 writes and 450,000 reads a second, which is 60% of the reference
 rates, without the hot range. During one run of 170 s, all clients changed their rule every three seconds, always in the order of the table. The switch was three lines, and was not committed.
-Each figure is the median of 26 to 28 seconds, with the quartiles in brackets. The first second after each change is left out. [The seconds](../../docs/results/rotation-24.csv).
+Each figure is the median of 26 to 28 seconds, with the quartiles in brackets. The first second after each change is left out. [The seconds](../measurements/results/rotation-24.csv).
 
 | A client sends | Write p50, ms | Write p99 | Read p50 | Read p99 |
 |---|---|---|---|---|

@@ -3,13 +3,13 @@
 **The problem.** At 18 TB nearly every read goes to the disk. With four times as much data as memory, at the brief's rate, one cluster had a read p99 of 360 ms
 and refused 860,000 requests. Another, with faster disks, had none of that. A count of the reads had found that a get costs one small read, and that the trouble lies elsewhere.
 
-**Method.** The [`deep` run](../../docs/many-machines.md#the-deep-run), on cloud VMs of 8 cores whose disks answer in 0.1 ms. Each node has 12.8 GB of data, 3.2 GB of memory with
+**Method.** The [`deep` run](../../docs/internals/many-machines.md#the-deep-run), on cloud VMs of 8 cores whose disks answer in 0.1 ms. Each node has 12.8 GB of data, 3.2 GB of memory with
 its page cache, and `--memory 2GiB`. It serves 31,250 reads a second and applies 25,000 writes. Most runs had three nodes and half the load, which is the same for each node.
 *Slow reads* means 300 µs more for every read of a data file, in a system call. On these VMs such a read then took 0.7 to 1.1 ms, counting the waits for a core.
 Each row is one run, the VMs differ, and where nodes of one run had different settings, the machine is part of the difference.
 
 ## Results
-Times are in ms. The JSON is in [docs/results](../../docs/results), as `deep-*.json`. No run had a wrong answer.
+Times are in ms. The JSON is in [the reports](../measurements/results), as `deep-*.json`. No run had a wrong answer.
 
 | Build | Reads | Nodes | Read p99 | Write p99 | Refused | Failed | MB/s into a new node |
 |---|---|---|---|---|---|---|---|
@@ -123,7 +123,7 @@ as answers from the disk do. In five profiles of the same overload they then too
 
 ## What bounds slow reads
 **The bound is CPU, and it is not removed.** One node without replicas ran on a quiet cloud VM of 8 cores, with slow reads. It had what a node of `deep` leads: 4.3 GB and 31,250 reads a second.
-It also led 16,000 writes a second ([the record](../../docs/results/flood-trials.json)). It held that rate with no refusal, on 4.5 to 5.1 cores, and made 15,000 reads of the disk a second. The median second's read p99 was 7 to 18 ms in each stretch of 10 s.
+It also led 16,000 writes a second ([the record](../measurements/results/flood-trials.json)). It held that rate with no refusal, on 4.5 to 5.1 cores, and made 15,000 reads of the disk a second. The median second's read p99 was 7 to 18 ms in each stretch of 10 s.
 
 | Part of the node's CPU, in a profile of 3 s | Share |
 |---|---|

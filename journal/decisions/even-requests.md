@@ -42,7 +42,7 @@ Requests on the least and the most busy node ÷ the mean, when first called even
 The node that leads `grow`'s hot range serves nearly twice the mean. `de75864` lowers its share of leaders to make up for that: from 875 to 132. Here it is against the planner without it, alternately on the same
 10 cloud VMs of 4 cores, growing from 6 at `grow`'s rates with 1.5 GB. Times are in ms.
 
-| | [Without](../../docs/results/outsize-plain-1.json) | [With](../../docs/results/outsize-spared-1.json) | [Without](../../docs/results/outsize-plain-2.json) | [With](../../docs/results/outsize-spared-2.json) |
+| | [Without](../measurements/results/outsize-plain-1.json) | [With](../measurements/results/outsize-spared-1.json) | [Without](../measurements/results/outsize-plain-2.json) | [With](../measurements/results/outsize-spared-2.json) |
 |---|---|---|---|---|
 | Write p99 in the 90 s of moves | 15.4 | 14.2 | 13.4 | 15.6 |
 | The hot range's | 14.4 | 11.1 | 14.7 | 12.2 |

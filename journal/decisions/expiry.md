@@ -2,7 +2,7 @@
 
 **The problem.** Sessions, caches and locks all need times to live. Replicas must agree on when a key has gone, no wall clock can be trusted, and a node has
 thousands of ranges that must stay asleep. Data that 0.1.0 wrote may hold any bytes, and must stay readable without a rewrite. A key with no time to live must cost nothing more.
-[Receipts](receipts.md) later let a majority of wall clocks count, and cut the margin to 0.05%. [protocol.md](../../docs/protocol.md#expiry) has the rules. They were first checked in a model, and each trap that the model found is now a kept bug of the simulator (`expiry-*` and `sweep-*`).
+[Receipts](receipts.md) later let a majority of wall clocks count, and cut the margin to 0.05%. [protocol.md](../../docs/internals/protocol.md#expiry) has the rules. They were first checked in a model, and each trap that the model found is now a kept bug of the simulator (`expiry-*` and `sweep-*`).
 
 ## Where the deadline is stored
 Only the last of these was built. The others were ruled out on paper.

@@ -9,7 +9,7 @@
 - Beside 800 writers of 1 MiB, nodes spent their CPU and memory on reading values that they then refused. A light client saw gaps of 8 to 9 s.
 
 ## The design
-docs/architecture.md describes it. These are the choices.
+docs/internals/architecture.md describes it. These are the choices.
 
 | Choice | The other way | Why not |
 |---|---|---|

@@ -25,7 +25,7 @@ rates), but 5 peers instead of 47 and one shared disk. Only the full run support
 | Failed requests, wrong answers | 0 | 0 |
 
 Those were the first limits. `bench` now judges each run against stricter ones, which are in
-[docs/performance.md](../../docs/performance.md), and fails a run that misses one. Before that it printed "every check passed" however slow the run was.
+[the figures before 0.3.0](../measurements/performance-before-0.3.0.md), and fails a run that misses one. Before that it printed "every check passed" however slow the run was.
 
 The floor (`tools/floor/local.sh`) makes the same hops, bytes and syncs with no database. Run it just before, on the
 same idle machine. A figure is the median and the worst of three runs with different seeds.

@@ -74,7 +74,7 @@ The longer timeouts keep the collapse from starting, and the credit and the boun
 
 ## `surge` after these changes
 These are all four runs, with 3 nodes that grow to 4 on 8 cores of the shared machine. They gave the growth 10 s, so none got even. No request failed, no write ended as unknown, and no answer was wrong.
-Misses are bold, times are in ms unless marked, and † marks a p99 that was nearly all the load's own lag. The records are in [surge-many-clients.json](../../docs/results/surge-many-clients.json).
+Misses are bold, times are in ms unless marked, and † marks a p99 that was nearly all the load's own lag. The records are in [surge-many-clients.json](../measurements/results/surge-many-clients.json).
 
 | Build | Load | 1.6 times: answers ÷ peak | p99 | Ten times: answers ÷ peak | p99 | Elections | Until p99 is normal, s |
 |---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Figures that can be trusted
 
-[docs/benchmark.md](../../docs/benchmark.md) says what the benchmark measures now. This entry says why it changed after `054a3ef`.
+[docs/internals/benchmark.md](../../docs/internals/benchmark.md) says what the benchmark measures now. This entry says why it changed after `054a3ef`.
 
 ## The problem
 We were about to rewrite the hot path, and to judge it by the ratio of two commits' write p99. Four things made that ratio unsafe.

@@ -31,7 +31,7 @@ Sessions are left behind as well. A range waits until it has none, but safety do
 That day also keeps the benchmarks' empty ranges. 0.2.0 did not record why it split, so nothing merges for a day after the upgrade. Each move under way takes the place of one of the 16 merges that a round may order, so a growth stops them.
 
 ## What the simulator found
-`TestMerges` draws merges without the waits above into the plain, disaster, old-disk and transaction runs, each with three replicas, five, and lagging voters. Each rule of [the protocol](../../docs/protocol.md#a-merge) has a kept bug and a script.
+`TestMerges` draws merges without the waits above into the plain, disaster, old-disk and transaction runs, each with three replicas, five, and lagging voters. Each rule of [the protocol](../../docs/internals/protocol.md#a-merge) has a kept bug and a script.
 
 | Found | Fix |
 |---|---|

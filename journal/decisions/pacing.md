@@ -75,7 +75,7 @@ At full size on a shared machine, `c62d416` was even after 90 s, of which the la
 the noise had become its baseline.
 
 `chase` sets its own rate, and still needs one snapshot for each replica, 589 to 631 MB of log and no stall over 57 ms. Its limit of 8 ms for the hot range's p99 was missed on both machines that we had:
-12.4 on VM A and 23.9 on the shared one. It was higher than 8 before the moves on both. The records of all these runs are in [pace.json](../../docs/results/pace.json).
+12.4 on VM A and 23.9 on the shared one. It was higher than 8 before the moves on both. The records of all these runs are in [pace.json](../measurements/results/pace.json).
 
 ## A slow link
 Three nodes on one VM grew to four, and the new node's link was capped at 300 Mbit/s, or 37.5 MB/s. The automatic pace swung between 20 and 45 MiB/s, the node took in 30 MB/s, and `drover moves` named the network.

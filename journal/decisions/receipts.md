@@ -3,7 +3,7 @@
 ## The problem
 A range's clock counted only what running processes had measured. On three nodes of 0.2.0, a lock with 8 s to live was still there after 12 s of outage, and a restore brought back a login that had expired.
 Deadlines also crept by 1%, which is 7 hours in 30 days. [We had called the first impossible](../bugs/keys-do-not-age-while-down.md), since only a wall clock can tell a second's power cut from a year's, and none was trusted.
-But everything else in Drover trusts a majority, and for a lock or a login a late end is the worse error. [protocol.md](../../docs/protocol.md#from-one-leader-to-the-next) has the rules.
+But everything else in Drover trusts a majority, and for a lock or a login a late end is the worse error. [protocol.md](../../docs/internals/protocol.md#from-one-leader-to-the-next) has the rules.
 
 ## Where a replica keeps the time
 It needs a time *after* its last write was proposed, which must survive a power cut that comes right after the acknowledgement. Only the last option was built.

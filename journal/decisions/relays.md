@@ -62,7 +62,7 @@ That saved no CPU on loopback, where waking up is what costs. We keep it for the
 - Left as it is: a starting node asks every member what it has seen of its disk, so 400 joins make 300,000 short connections. A list of all ranges is 63 MB of JSON, which needs a node with more than `--memory 512MiB`.
 
 ## Rehearsals
-These followed [the documented steps](../../docs/many-machines.md#the-thousand-run), with 25 to 50 ranges for each node and not 250. "Rates" are a share of the real run's, for each node. One of 24 to 40 nodes is left out: it only served to take a profile.
+These followed [the documented steps](../../docs/internals/many-machines.md#the-thousand-run), with 25 to 50 ranges for each node and not 250. "Rates" are a share of the real run's, for each node. One of 24 to 40 nodes is left out: it only served to take a profile.
 
 | Nodes | Rates | Disk | Failed requests | Until even | A node's control traffic before; during; after, bytes a second |
 |---|---|---|---|---|---|

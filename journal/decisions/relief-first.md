@@ -15,7 +15,7 @@ step. If it means the median, the busy ranges go first and quiet ones make up th
 
 Both sides, alternately on one cloud VM of 8 cores, with 1 GB and a tenth of the rates. Both were built on `c18377b`, one with the score of `3c99744` put back.
 
-| | [In step](../../docs/results/relief-light-in-step-1.json) | [Relief first](../../docs/results/relief-light-1.json) | [In step](../../docs/results/relief-light-in-step-2.json) | [Relief first](../../docs/results/relief-light-2.json) |
+| | [In step](../measurements/results/relief-light-in-step-1.json) | [Relief first](../measurements/results/relief-light-1.json) | [In step](../measurements/results/relief-light-in-step-2.json) | [Relief first](../measurements/results/relief-light-2.json) |
 |---|---|---|---|---|
 | Until the new nodes had half their requests, s | 45 | 8 | 46 | 7 |
 | Nine tenths, s | 81 | 58 | 81 | 48 |
@@ -26,7 +26,7 @@ With only 800 ranges the growth took 11 to 13 s, and half of the relief 3 and 4 
 
 At full size, on 17 cores of one machine:
 
-| | Limit | [Seed 1](../../docs/results/relief-1.json) | [Seed 2](../../docs/results/relief-2.json) | [Seed 3](../../docs/results/relief-3.json) |
+| | Limit | [Seed 1](../measurements/results/relief-1.json) | [Seed 2](../measurements/results/relief-2.json) | [Seed 3](../measurements/results/relief-3.json) |
 |---|---|---|---|---|
 | Commit | | `7193300` | `c18377b` | `95e1846` |
 | Load before the join, s | | 60 | 120 | 60 |
@@ -51,14 +51,14 @@ Builds shared that machine's disk and host. Write p99 was 49 to 112 ms before th
 A cluster of over 12 nodes moves whole ranges ([placement.md](placement.md)), so leaders cannot run ahead of followers. If all ranges are alike, relief there comes in step.
 If a fifth are small and busy, the model has half of it after 11% of the bytes.
 
-**`grow` still takes the least moves.** At `1ca1220`, on the same VM with its 8,750 ranges, 1 GB and an eighth of its rates, [it was even](../../docs/results/relief-grow-light.json) after 89 s and
+**`grow` still takes the least moves.** At `1ca1220`, on the same VM with its 8,750 ranges, 1 GB and an eighth of its rates, [it was even](../measurements/results/relief-grow-light.json) after 89 s and
 the least number of moves, and stayed so for a minute. Its new nodes had half their requests after 6 s, since leaders' replicas go first.
-[One run at full size](../../docs/results/relief-grow-full.json), at `22ea534`, also took the least moves and stayed even, but only after 126 s, with a write p99 of 236 ms and a stall of 2.2 s.
+[One run at full size](../measurements/results/relief-grow-full.json), at `22ea534`, also took the least moves and stayed even, but only after 126 s, with a write p99 of 236 ms and a stall of 2.2 s.
 The whole test suite was running on the same disk. We take that for the cause, but had no quiet run to show it.
 
 ## Does growth pay?
 The goal is 1.5 times the highest rate that is held for 60 s with no failure and a write p99 of at most 30 ms. We tried once, on 6 and 10 cloud VMs of 4 cores and four for the load, with 8,750 ranges, 0.8 GB and no hot range.
-The build was `5477b2b`, with a change that acts only on a hot range. [The steps](../../docs/results/growth-pays.jsonl), as percentages of `grow`'s rates:
+The build was `5477b2b`, with a change that acts only on a hot range. [The steps](../measurements/results/growth-pays.jsonl), as percentages of `grow`'s rates:
 
 | Nodes | 6 | 6 | 6 | 6 | 10 | 10 | 10 | 10 |
 |---|---|---|---|---|---|---|---|---|

@@ -58,7 +58,7 @@ and was not applied (`TestARollingRestartLeavesNoRedisCommandInDoubt`). The prot
 The native port needs less. The node waits for its open calls, and one that arrives as the connection closes is retried elsewhere under the same ID.
 
 ## The result
-Every full run is here, and its JSON is in docs/results, except for the first. No request failed in any.
+Every full run is here, and its JSON is in journal/measurements/results, except for the first. No request failed in any.
 
 | Build | Restart: stall, ms | p99 after ÷ before | Until all answer, s: kill; pause; kill of the hot leader; cut | The same, idle |
 |---|---|---|---|---|

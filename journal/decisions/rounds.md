@@ -115,7 +115,7 @@ four times, single nodes three times, and two were cut off for 10 s. There was n
 replicas agreed, and every node kept its identity. 6,438 requests failed, and the longest stall was 9.7 s.
 
 ## Against `054a3ef`
-`bench grow`, three runs of each commit in turns, on a VM of 32 cores that ran nothing else. [docs/performance.md](../../docs/performance.md#grow) has every figure.
+`bench grow`, three runs of each commit in turns, on a VM of 32 cores that ran nothing else. [the figures before 0.3.0](../measurements/performance-before-0.3.0.md#grow) has every figure.
 
 | | `054a3ef` | `6b3835f` | Ratio of the medians | Aim |
 |---|---|---|---|---|

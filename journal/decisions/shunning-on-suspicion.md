@@ -4,7 +4,7 @@
 With a stop of 25%, write p99 took from 5 to 22 s to come back, where the limit is 5 s.
 
 **Method.** A build traced every window's probes, every long round, each node's count of leaders and each long stall. It also allowed a stop of 95%, which starves a
-lightly loaded node about as much as 90% starves one at full rates. Its runs are in [starve-traced.json](../../docs/results/starve-traced.json).
+lightly loaded node about as much as 90% starves one at full rates. Its runs are in [starve-traced.json](../measurements/results/starve-traced.json).
 
 ## Where the time went
 These runs had four nodes with 5,800 ranges, 12,000 writes and 40,000 reads a second, on 8 cores of a busy shared machine. Each stopped one node for 90% and then two for 95%.
@@ -61,8 +61,8 @@ In the replay of another run it convicted one sound node while the bench read al
 With the first form, two stops of 25% had p99 back in 4 s each, from a usual 2.4 ms. Single pauses of 60 to 800 ms drew no accusation, there or on the shared machine. That VM was lost before we had fetched that report, or that of a whole run of `starve`, which we never saw.
 
 ## `bench starve` and `bench failover`
-Both runs of `starve` were at about `296de17`, with six nodes, 8,750 ranges and a quarter of `grow`'s rates. [Seed 8](../../docs/results/starve-8.json) had a cloud VM of 8 cores and faults of 12 s.
-[Seed 9](../../docs/results/starve-9.json) had 8 cores of the shared machine, and three faults of 10 s. No request failed, and no answer was wrong.
+Both runs of `starve` were at about `296de17`, with six nodes, 8,750 ranges and a quarter of `grow`'s rates. [Seed 8](../measurements/results/starve-8.json) had a cloud VM of 8 cores and faults of 12 s.
+[Seed 9](../measurements/results/starve-9.json) had 8 cores of the shared machine, and three faults of 10 s. No request failed, and no answer was wrong.
 
 | Fault | Seed 8, old node: longest stall, ms | Until p99 was back, s | Joining node: longest stall, ms | Seed 9, old node: longest stall, ms | Until p99 was back, s |
 |---|---|---|---|---|---|
@@ -76,7 +76,7 @@ Both runs of `starve` were at about `296de17`, with six nodes, 8,750 ranges and 
 Every fault that ran met its limits, the stop of 25% with nothing to spare. But seed 8 **ended before its last fault,** because a drain was refused for lack of a node with room. The data of 26 nodes had probably filled the VM's 8 GiB, which we did not confirm.
 Its joining nodes had p99 back within 2 s, which says little, as ten nodes filled the VM and the usual p99 was 69 to 107 ms. Seed 9's usual p99 was 10 to 21 ms, too noisy to show a mild fault.
 
-**One run of `failover` [missed its limit of 2 s](../../docs/results/failover-8750-ranges.json).** It had the same VM, all 8,750 ranges and 0.4 of the rates, which saturated it: write p99 was 44 ms before any fault. No request failed.
+**One run of `failover` [missed its limit of 2 s](../measurements/results/failover-8750-ranges.json).** It had the same VM, all 8,750 ranges and 0.4 of the rates, which saturated it: write p99 was 44 ms before any fault. No request failed.
 All ranges answered **2.01 s** after a kill, **2.26 s** after a kill of the hot range's leader, 1.78 s after a pause and 1.65 s after a cut. When idle they took 1.1 to 1.3 s.
 A graceful restart stalled a range for 155 ms, and write p99 afterwards was 1.43 times that before. [The earlier runs](restarts.md#the-result) had 3,500 ranges, so 2.5 times fewer elections. We have neither traced this run nor repeated it.
 

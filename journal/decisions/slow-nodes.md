@@ -54,7 +54,7 @@ Each column is one growth from 12 to 20 such VMs, the same ones, at 100,000 writ
 | Two with 430 or 610 shared ranges, stopped for 90% | p99 back within twice in 7 s; longest stall 5.3 s | p99 sampled at 256 ms after 7 s, 34 ms after 17 s |
 | Failed requests; violations | 0; 0 | Not known |
 
-The first run is [starve-20-machines.json](../../docs/results/starve-20-machines.json). We stopped the second's nodes before the load had read everything back, and so lost all but its progress lines.
+The first run is [starve-20-machines.json](../measurements/results/starve-20-machines.json). We stopped the second's nodes before the load had read everything back, and so lost all but its progress lines.
 A range with two replicas that are 90% stopped is slow whoever leads it, until one has moved.
 
 ## No severity is worse than both healthy and dead
@@ -79,7 +79,7 @@ Under this light load a stop of 25% is just inside it. Under real load it is not
 
 ## `bench starve`
 Each run had a cloud VM of 8 cores to itself, and went through all twelve faults for 40 s each. It had `grow`'s nodes and ranges, but a quarter of its rates and 0.8 GB.
-No request failed in any, and no answer was wrong. These are [seeds 4](../../docs/results/starve-4.json), [5](../../docs/results/starve-5.json) and [6](../../docs/results/starve-6.json), at about `089fda0`. Misses are bold.
+No request failed in any, and no answer was wrong. These are [seeds 4](../measurements/results/starve-4.json), [5](../measurements/results/starve-5.json) and [6](../measurements/results/starve-6.json), at about `089fda0`. Misses are bold.
 
 | Fault | Old node: longest stall, ms | Until p99 was back, s | Joining node: longest stall, ms | Until p99 was back, s |
 |---|---|---|---|---|
@@ -91,10 +91,10 @@ No request failed in any, and no answer was wrong. These are [seeds 4](../../doc
 | 5% of packets lost | 730, 1,402, 1,066 | 3, **7**, 4 | 598, 826, 708 | 5, 4, **6** |
 
 **No run met every limit** (2 s and 5 s): each missed two of its twelve faults. The joining node's times say little, since ten nodes and their moves fill such a VM, and the usual p99 was then 14 to 189 ms.
-The version that dropped all leaders at once did better here ([1](../../docs/results/starve-1.json), [2](../../docs/results/starve-2.json), [3](../../docs/results/starve-3.json)). With an old node it met every limit in all three runs, with stalls of at most 784 ms.
+The version that dropped all leaders at once did better here ([1](../measurements/results/starve-1.json), [2](../measurements/results/starve-2.json), [3](../measurements/results/starve-3.json)). With an old node it met every limit in all three runs, with stalls of at most 784 ms.
 With a joining one it missed the time for p99 three times in 18. So leaving busy clusters alone has cost the limits of `starve`. The next thing to try is a pace that rises with the queue, between 100 and 400 ms.
 
-[One run at `grow`'s full rates](../../docs/results/starve-full-rate.json), on 17 cores of a machine that had other work, had two faults of 20 s. No request failed. The longest stall was 1.5 s at 90%.
+[One run at `grow`'s full rates](../measurements/results/starve-full-rate.json), on 17 cores of a machine that had other work, had two faults of 20 s. No request failed. The longest stall was 1.5 s at 90%.
 Its usual p99 was 33 ms, and 319 ms late in the stop of 25%, so it says nothing good about the time until p99 is back. One `grow` there, at `d6fd606`, called no node slow and was even in 90 s.
 
 ## What went wrong
@@ -128,7 +128,7 @@ Nodes with no injected fault were called slow so often that `flood` could not st
 | Time until even, s | 79 | About 92, but it did not hold for 60 s | 79 | 102, with two nodes excused |
 | Times that a node was called slow | | 19 | | 11 |
 
-The records are [the first](../../docs/results/shedding-off-1.json), [the third](../../docs/results/shedding-off-2.json) and [the fourth](../../docs/results/shedding-on-2.json). **Shedding took about a fifth off write p99 in both pairs, and cost time until even.** Latency comes first, so the bar
+The records are [the first](../measurements/results/shedding-off-1.json), [the third](../measurements/results/shedding-off-2.json) and [the fourth](../measurements/results/shedding-on-2.json). **Shedding took about a fifth off write p99 in both pairs, and cost time until even.** Latency comes first, so the bar
 stays. Two pairs are few, and the run without shedding came first in each.
 
 The recorded windows show why no bar tells these nodes from a starved one. For 20 s at a time, a node with no injected fault had queues 5 to 11 ms longer than its peers'. The node that we stopped for 25% had 13 ms.
@@ -151,7 +151,7 @@ kept the *other* nodes uneven, since a slow node is excused.
 A node now also sheds all its ranges once most of its peers accuse it. Before, it kept each range that had a follower which had not noticed yet.
 
 These are all the runs, on 4-core cloud VMs. The three of `grow` had the same machines, in this order, with 2 GB and 60 s before the join. "Others uneven" counts the seconds after the growth's moves in which a node that was not excused
-had too many or too few leaders. No request failed in a run that finished, and no answer was wrong. The records are in [slow-nodes-even.json](../../docs/results/slow-nodes-even.json).
+had too many or too few leaders. No request failed in a run that finished, and no answer was wrong. The records are in [slow-nodes-even.json](../measurements/results/slow-nodes-even.json).
 
 | Run | Changes | First even, s | Held for 60 s from, s | Others uneven | Its longest stretch, s | Write p99 before, ms | During, ms | Moves ÷ the least |
 |---|---|---|---|---|---|---|---|---|
@@ -180,7 +180,7 @@ The clients then do what they do for a dead node. The time is limited because a 
 | 6 VMs of 4 cores at `grow`'s full rates, with three nodes in turn for 20 s each | **4,126, 4,804, 4,872** | **2,308, 2,227,** 1,941 |
 | The slowest request there, ms | 9,634 | 2,310 |
 
-In the last two rows, "with" also has [the repairs of admission control](admission.md#a-way-round-the-credit). No request failed in any run. The records are in [starve-turn-away.json](../../docs/results/starve-turn-away.json).
+In the last two rows, "with" also has [the repairs of admission control](admission.md#a-way-round-the-credit). No request failed in any run. The records are in [starve-turn-away.json](../measurements/results/starve-turn-away.json).
 **At the full rates the limit of 2 s is still missed, twice in three.** About 0.9 s go by until the peers shun the node, and 1.2 s until its leases end. A node so starved cannot step down from 1,500 ranges any sooner.
 
 **The limit for a stop of 25% is not shown to be met.** Two such stops at a quarter of the rates had p99 back in 0 and 8 s. At the full rates, p99 over three stops was 27 to 31 ms, and ordinary seconds there had 14 to 95, so those machines cannot show it.

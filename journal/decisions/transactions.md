@@ -1,7 +1,7 @@
 # One conditional transaction, coordinated by its first key's leader
 
 **The problem.** A trial as a new user could not take stock and record the order together. After ten kills of the application, 23,690 units had left for 23,603 orders. 13% of `MultiGet`s saw half of a `MultiPut`, in one range.
-The main job must not pay for the cure. [protocol.md](../../docs/protocol.md#transactions) has the rules. They were first checked in a model, in 14.5 million states and 1.9 million random runs.
+The main job must not pay for the cure. [protocol.md](../../docs/internals/protocol.md#transactions) has the rules. They were first checked in a model, in 14.5 million states and 1.9 million random runs.
 
 ## The shape
 Only the last of these was built.

@@ -1,7 +1,7 @@
 # The other runs, once nodes work in rounds
 
 **The problem.** [Rounds](../decisions/rounds.md) were built and measured on native `grow` alone. This entry has what the other runs showed at full size.
-[docs/performance.md](../../docs/performance.md#the-other-runs-since-rounds) has the figures. Most are of one or two runs.
+[the figures before 0.3.0](performance-before-0.3.0.md#the-other-runs-since-rounds) has the figures. Most are of one or two runs.
 
 ## An idle node had become three times as dear
 `bench idle` gave 3.97% of a core for each node, where the old design had 1.4% and the limit is 2%. Go's profiler showed a few heartbeats, and accounted for only

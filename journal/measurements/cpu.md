@@ -7,7 +7,7 @@ So on one machine the tail is bought with CPU.
 
 Unless said otherwise, figures are from `drover bench grow --short --before 15s --bytes 1.5GiB --profile`, single runs,
 on a machine that had other work. They chose the next step; the comparison that counts is in
-[docs/performance.md](../../docs/performance.md).
+[the figures before 0.3.0](performance-before-0.3.0.md).
 
 ## What helped
 **Pacing the client's sends** (three runs each, alternately, on a quiet machine). An idle core picks up each request as

@@ -1,6 +1,6 @@
 # Flood: ranges of 256 MB on capped disks and links
 
-6 nodes grow to 10, with 100 ranges of 256 MB. [docs/many-machines.md](../../docs/many-machines.md) has the commands.
+6 nodes grow to 10, with 100 ranges of 256 MB. [docs/internals/many-machines.md](../../docs/internals/many-machines.md) has the commands.
 
 **Machines.** 11 cloud VMs a run: ten of 4 cores for the nodes, and one of 8 for the load. Each node's disk is capped at
 300 MiB/s, its link at 1 Gbit/s, and its memory, page cache included, at 3.2 GB by a cgroup; `--memory` is 2 GiB.
@@ -119,7 +119,7 @@ every ratio here is somewhat flattering. From `ad83c1d` on, read p99 during the 
 Every node's CPU, disk, metrics and round trips were recorded each second.
 
 ### One whole run
-This is [`a41e1fe` with the change below](../../docs/results/flood-6-to-10.json), with a load machine of 6 cores. The time to get even was limited to 4 minutes, and the load was stopped and the caps lifted for the last 26 s of that.
+This is [`a41e1fe` with the change below](results/flood-6-to-10.json), with a load machine of 6 cores. The time to get even was limited to 4 minutes, and the load was stopped and the caps lifted for the last 26 s of that.
 No request failed, no answer was wrong, and the replicas agreed. The largest resident set was 2,201 MiB.
 
 | Write p99 before, ms | During | Ratio (1.4) | First even after | MB/s into a new node until then | Held for 60 s | Longest stall, ms |
@@ -149,7 +149,7 @@ Neither was receiving snapshots, and their syncs took about 1 ms. But the verdic
 
 ### Trials
 Two growths from 3 to 5 nodes had half the data and half the load. The settings took turns within each, by the wall clock, so that all met the same machines. Neither was read back.
-Each figure is the geometric mean of about 20 seconds' write p99, so differences of a tenth mean little. [The records](../../docs/results/flood-trials.json) have every second.
+Each figure is the geometric mean of about 20 seconds' write p99, so differences of a tenth mean little. [The records](results/flood-trials.json) have every second.
 
 | Trial | Setting | Write p99, ms |
 |---|---|---|

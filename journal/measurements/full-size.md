@@ -1,13 +1,13 @@
 # `full` at full size
 
 48 → 80 nodes, 70,000 ranges, 181 GB, 400,000 writes (20,000 on the hot range) and 1,500,000 reads a second, as in
-[docs/many-machines.md](../../docs/many-machines.md). **Five runs were made, and all are here.** None gave a wrong answer or lost a write.
+[docs/internals/many-machines.md](../../docs/internals/many-machines.md). **Five runs were made, and all are here.** None gave a wrong answer or lost a write.
 The one with faults passed. Seeds 1, 3 and 4 each missed a Must, and seed 4 failed requests. **Seed 5, after the fixes that they led to, met the limits on latency,
 stalls, time and moves.** It is one run, on machines that were chosen more carefully, and it watched for further moves for one minute and not five.
 
-![Seed 5](../../docs/results/full-5.png)
+![Seed 5](results/full-5.png)
 
-| Times in ms | Must | [Seed 1](../../docs/results/full-1.json) | [Seed 2, faults](../../docs/results/faults-2.json) | [Seed 3](../../docs/results/full-3.json) | [Seed 4](../../docs/results/full-4.json) | [Seed 5](../../docs/results/full-5.json) |
+| Times in ms | Must | [Seed 1](results/full-1.json) | [Seed 2, faults](results/faults-2.json) | [Seed 3](results/full-3.json) | [Seed 4](results/full-4.json) | [Seed 5](results/full-5.json) |
 |---|---|---|---|---|---|---|
 | Commit; a node's cores | | `7ac4dbb`; 6 | `85affff`; 6 | `19d9853`; 8 | `19d9853`; 8 | `7665ca7`; 8 |
 | Failed requests | 0 | 0 | 0 | 0 | **10,009** | 0 |

@@ -42,7 +42,7 @@ The same four failed at `00fb6e0`, and no failure is new. The other eight that f
 | B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
 
 ## Three testers, at `5e5ccad`
-This is taken from their reports. Each find has its file among [the bugs](../README.md#bugs), which says what became of it.
+This is taken from their reports. Each find has its file among [the bugs](../INDEX.md#open-bugs), which says what became of it.
 
 | Part | Runs and finds |
 |---|---|
@@ -90,7 +90,7 @@ The same four failed at `8958266`. `overload-large-values`, which failed at `ae8
 | B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
 
 ## Three testers, at `ae86136`
-This is taken from their reports. Each find has its file among [the bugs](../README.md#bugs), which says what became of it.
+This is taken from their reports. Each find has its file among [the bugs](../INDEX.md#open-bugs), which says what became of it.
 
 | Part | Runs and finds |
 |---|---|
@@ -141,7 +141,7 @@ The program counts B2, B3, D1, D3 and D39 as broken by `recover`, and B8 and D19
   The proxies search `/proc` for each dialer, one at a time. They took 1.9 s even to close a connection to a dead node, where the command allows 2 s for a hello.
 
 ## Three testers, at `8c3a1d7`
-Each was new to the code, had the promises and the known bugs, and worked for 25 to 45 minutes on four or six cores of a very busy machine. They ran unchanged programs as separate processes. Each find has its file among [the bugs](../README.md#bugs).
+Each was new to the code, had the promises and the known bugs, and worked for 25 to 45 minutes on four or six cores of a very busy machine. They ran unchanged programs as separate processes. Each find has its file among [the bugs](../INDEX.md#open-bugs).
 
 | Part | Runs | Finds |
 |---|---|---|
@@ -193,7 +193,7 @@ The checker's own sleeps ended at most 0.92 s late, and at most 0.18 s in the sc
 | B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
 
 ## Three testers, at `f6d15ec`
-Each had the code, the promises and the known bugs, and about an hour on three or four cores. They ran unchanged programs as separate processes, with loads and checkers of their own. Each find has its file among [the bugs](../README.md#bugs).
+Each had the code, the promises and the known bugs, and about an hour on three or four cores. They ran unchanged programs as separate processes, with loads and checkers of their own. Each find has its file among [the bugs](../INDEX.md#open-bugs).
 
 | Part | Runs | Finds |
 |---|---|---|

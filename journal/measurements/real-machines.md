@@ -1,7 +1,7 @@
 # Faults on real machines
 
 What one machine cannot show: power loss that drops unsynced writes, real partitions, and wall clocks that disagree.
-[docs/many-machines.md](../../docs/many-machines.md) says how to repeat it.
+[docs/internals/many-machines.md](../../docs/internals/many-machines.md) says how to repeat it.
 
 ## Growing from 6 to 10 under faults
 2 GB in 1,000 ranges, 10,000 writes and 30,000 reads a second with every answer checked, and `move-rate` at 4MB so that

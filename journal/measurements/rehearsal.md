@@ -2,7 +2,7 @@
 
 15 → 25 nodes with the `full` run's ranges, data and rates for each node: 21,870 ranges, 58 GB, 125,000 writes and 469,000
 reads a second, the hot range included. Cloud VMs of 6 cores with `--memory 12GiB`, and five of 8 for the load; their
-tunnels take about a core of each node. **One run,** at `2da8346`, seed 4. [docs/many-machines.md](../../docs/many-machines.md)
+tunnels take about a core of each node. **One run,** at `2da8346`, seed 4. [docs/internals/many-machines.md](../../docs/internals/many-machines.md)
 has the commands, and [placement.md](../decisions/placement.md) and [sending.md](../decisions/sending.md) the smaller runs that led here.
 
 | ms | Seconds | Write p50 | p99 | p99.9 | Hot p99 | Read p99 | Longest stall |
@@ -99,7 +99,7 @@ It was even in 113 s with the least moves, and no request failed.
 ## 12 → 20 machines of 4 cores at `da89014`: missed
 **One run,** seed 26, on cloud VMs as they came: 17,500 ranges, 10 GB, 100,000 writes (20,000 of them on the hot range) and 375,000 reads a second, from four load machines of 8 cores.
 The nodes had `--memory 12GiB`, and were **built without cgo,** as the container image is. So Pebble's cache was on Go's heap, which matters below.
-The [report](../../docs/results/12-to-20-da89014.json), [each node's figures](../../docs/results/12-to-20-da89014-nodes.csv) and [each time that a node was called slow](../../docs/results/12-to-20-da89014-slow.csv) are kept.
+The [report](results/12-to-20-da89014.json), [each node's figures](results/12-to-20-da89014-nodes.csv) and [each time that a node was called slow](results/12-to-20-da89014-slow.csv) are kept.
 
 | ms | Seconds | Write p50 | p99 | Hot p99 | Read p99 | Longest stall |
 |---|---|---|---|---|---|---|

@@ -9,7 +9,7 @@ believed what it told us. Two things worked.
 
 - **Switch the change on and off every second,** in all processes at once by the wall clock, and compare the medians of odd
   and even seconds in `series.csv`. With nothing switched, the two halves' p99s differed by up to 2.4 ms and their CPU by
-  2%. So each p99 below is a hint; the [alternating runs](../../docs/performance.md) are the evidence.
+  2%. So each p99 below is a hint; the [alternating runs](performance-before-0.3.0.md) are the evidence.
 - **Look at episodes, not at profiles.** Log every request that takes over 8 ms, group them by time and node, and read the
   samples of `perf` for just those milliseconds. That found both real causes in one run.
 

@@ -65,6 +65,9 @@ func read(journal fs.FS, folder string) ([]entry, error) {
 	}
 	var entries []entry
 	for _, file := range files {
+		if file.IsDir() { // The reports of runs.
+			continue
+		}
 		path := folder + "/" + file.Name()
 		content, err := fs.ReadFile(journal, path)
 		if err != nil {

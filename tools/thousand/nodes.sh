@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs many nodes on one machine, for the run `thousand` of docs/many-machines.md. It needs `drover` on the PATH.
+# Runs many nodes on one machine, for the run `thousand` of docs/internals/many-machines.md. It needs `drover` on the PATH.
 #
 #   nodes.sh start DIR HOST JOIN COUNT [FLAG...]   start COUNT more nodes, on HOST's ports from 7400 up
 #   nodes.sh kill-planner DIR HOST JOIN MOVES      once MOVES more moves are done, kill and restart the planner if it is here

@@ -3,7 +3,7 @@
 // The caller has every node *hold*: stop applying entries, and freeze its data. Later it *releases* them. The instant
 // is just before it sends the first release. A node counts only if it had answered by then, and still held when
 // its release arrived. Choose then picks, for each key, a node that had all that any client had been shown of it, and no
-// more. docs/protocol.md has the argument.
+// more. docs/internals/protocol.md has the argument.
 package instant
 
 import (

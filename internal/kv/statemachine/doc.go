@@ -7,7 +7,7 @@
 //   - Applying is deterministic. Replicas that have applied the same entries have the same
 //     State, apart from Home and Term. The only clock is the one that the entries carry.
 //   - A write applies at most once, however often it is retried. See session.go, and
-//     docs/protocol.md.
+//     docs/internals/protocol.md.
 //
 // Applying does no I/O, so callers must:
 //

@@ -12,7 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
-// A merge ends two neighbours, and makes one new range of their keys. docs/protocol.md teaches it, and package merge leads it.
+// A merge ends two neighbours, and makes one new range of their keys. docs/internals/protocol.md teaches it, and package merge leads it.
 // Like a decided write, these commands test nothing: their leader has applied all earlier entries, and proposes no write behind them.
 
 // Edges is what a range knows of its two ends, for merges. The zero Edges has no record.

@@ -12,7 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
 )
 
-// A transaction's Prepare, Decide and Resolve are writes of a batch, like any other. docs/protocol.md teaches them.
+// A transaction's Prepare, Decide and Resolve are writes of a batch, like any other. docs/internals/protocol.md teaches them.
 //
 // Invariants, which the simulator's histories of transactions check:
 //  1. A key's value is its data, or its intent if a commit record lists that ticket. No write reads or changes a locked key.

@@ -1,6 +1,6 @@
 // Package bench measures Drover on its main job, growing under load, and on the
 // runs around it. Every figure is taken at the client, in an open loop, with
-// every answer checked. docs/benchmark.md says how, and journal/decisions/main-job.md why.
+// every answer checked. docs/internals/benchmark.md says how, and journal/decisions/main-job.md why.
 package bench
 
 import (

@@ -2,7 +2,7 @@
 //
 // Each replica keeps a Receipt in its log, for the latest entry that told it the range's clock. From that it can tell a
 // new leader the entry's age, also after a crash. The leader holds a Poll of those answers. The package does no I/O and
-// reads no clock. docs/protocol.md has the argument.
+// reads no clock. docs/internals/protocol.md has the argument.
 package aging
 
 import (

@@ -1,4 +1,4 @@
-// Package merge is a leader's part in merging two small neighbours. docs/protocol.md teaches the protocol.
+// Package merge is a leader's part in merging two small neighbours. docs/internals/protocol.md teaches the protocol.
 //
 //	right.go    the range that freezes, offers its keys, and then ends or thaws
 //	left.go     its neighbour, whose log decides

@@ -1,4 +1,4 @@
-// Package txn is a leader's part in transactions. docs/protocol.md teaches the protocol, package intent has
+// Package txn is a leader's part in transactions. docs/internals/protocol.md teaches the protocol, package intent has
 // its messages, and package statemachine applies them.
 //
 //	desk.go         what the replica calls, and what it must provide

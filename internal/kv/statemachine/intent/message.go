@@ -1,5 +1,5 @@
 // Package intent has what ranges say to each other about a transaction, and what they store about it until it is over.
-// Package statemachine applies those messages, package txn sends them, and docs/protocol.md teaches the protocol.
+// Package statemachine applies those messages, package txn sends them, and docs/internals/protocol.md teaches the protocol.
 //
 // Nothing here does I/O. A decoder's result aliases its input, and is empty if that is malformed.
 package intent
