@@ -154,6 +154,7 @@ Written by `go run ./tools/journal`.
 - [Transactions and the new write path, checked from outside](measurements/independent-check-of-transactions.md)
 - [An independent check](measurements/independent-check.md)
 - [Several loops, one sync and the steady path, beside release 0.2.0](measurements/loops-beside-0.2.0.md)
+- [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
 - [The main job on 20 cloud VMs of 4 cores](measurements/quarter.md)
 - [Faults on real machines](measurements/real-machines.md)
 - [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)
