@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/drover-kv/drover/client"
@@ -202,4 +203,32 @@ func (r *run) expectBarred() {
 	served := r.everyBucket(db, "ballast/1", history.Op{Kind: history.Get}) + r.everyBucket(db, "ballast/1", history.Op{Kind: history.Put, Value: "early"})
 	r.expect(served == 0, "WRONG ANSWER: %d calls were served during a restore", served)
 	r.expectRedisRefusals("during a restore", r.nodes[0], []int{0, buckets / 2, buckets - 1}, "ballast/2")
+}
+
+// backupsAreAbandoned kills or stops the command at any moment, while a late link draws out the instant for which writes wait.
+func backupsAreAbandoned(r *run) {
+	r.proxied = true
+	r.found(3)
+	r.startLoad()
+	r.links[0][r.nodes[2].host].delay.Store(int64(60 * time.Millisecond))
+	whole := r.backUp(func() {})
+	span := r.during(func() {
+		for i := range 16 {
+			cmd := pinned(r.nodeCores, r.binary, "backup", "--to", fmt.Sprint(whole.url(), "-", i), "--addr", r.nodes[0].addr())
+			r.must("start a backup", cmd.Start())
+			time.Sleep(whole.Length() * time.Duration(i) / 16)
+			_ = cmd.Process.Signal([]os.Signal{syscall.SIGKILL, syscall.SIGSTOP}[i%2]) // It may have ended.
+			time.Sleep(2 * time.Second)
+			_, _ = cmd.Process.Kill(), cmd.Wait()
+			defer os.RemoveAll(fmt.Sprint(whole.dir, "-", i))
+		}
+	})
+	// The promised second counts from the command's death, and writes may have waited for its round trip before that.
+	r.expectStalls("while backups were abandoned", span, 1500*time.Millisecond)
+	r.expectNoFailure("while backups were abandoned", span)
+	last := r.backUp(func() {})
+	r.load.stop()
+	for _, saved := range []backup{whole, last} {
+		r.restore(saved, 1, func(*run) func() { return func() {} })
+	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// openBugs are the silences that "Known issues" in README.md owns up to. Each is one phase of one scenario, and
+// openBugs are the silences that have an open entry in journal/bugs. Each is one phase of one scenario, and
 // has a limit of its own, beyond which the bug does not explain it. No other kind of failure can be listed.
 var openBugs = []struct {
 	name, scenario, phase string

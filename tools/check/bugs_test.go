@@ -8,16 +8,14 @@ import (
 	"testing"
 )
 
-func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+func TestEachExpectedFailureIsAnOpenBug(t *testing.T) {
 	for _, bug := range openBugs {
-		if !strings.Contains(issues, "(journal/bugs/"+bug.name+".md)") {
-			t.Errorf("%s is not a known issue, so %s must pass", bug.name, bug.scenario)
+		entry, err := os.ReadFile("../../journal/bugs/" + bug.name + ".md")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(string(entry), "Status: open.") {
+			t.Errorf("%s is not an open bug, so %s must pass", bug.name, bug.scenario)
 		}
 	}
 }

@@ -134,3 +134,26 @@ func rebootsOfFive(r *run) {
 	r.settle()
 	r.expectUnharmed("old disks elsewhere", a, d, e)
 }
+
+// fiveAcrossZones loses each of three zones in turn. One has three nodes, and so could hold a majority.
+func fiveAcrossZones(r *run) {
+	zones := map[int][]*node{}
+	for host := range 7 {
+		r.nodeFlags = []string{"--memory", "1GiB", "--zone", fmt.Sprint("z", host%3)}
+		n := r.addNodes(1)[0]
+		n.flags, zones[host%3] = r.nodeFlags, append(zones[host%3], n)
+	}
+	r.nodeFlags = nil
+	r.do("wait", "--timeout", "30s")
+	r.splitBuckets()
+	r.startLoad()
+	r.setCopies(5)
+	for zone := range len(zones) {
+		r.settle()
+		heal := r.inflict(crash, zones[zone]...)
+		time.Sleep(7 * time.Second)
+		r.expect(r.status().Planner != 0, "without zone z%d there is no planner", zone)
+		heal()
+	}
+	r.settle()
+}

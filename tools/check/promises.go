@@ -101,6 +101,11 @@ var aims = map[string]string{
 	"reads-cached":                                              "B3 D3",
 	"upgrade-new-calls":                                         "D40",
 	"merges merges-power":                                       "D64",
+	"log-only-hands-over log-only-power":                        "B1 B15 D65",
+	"transactions-watch":                                        "D66 D67",
+	"transactions-coordinator":                                  "D68",
+	"backup-abandoned":                                          "D69",
+	"five-zones":                                                "D23 D70",
 	"zones-crowded":                                             "D23 D33 D54",
 	"grow-figures":                                              "D56",
 	"volumes-missing":                                           "D55",
@@ -126,6 +131,8 @@ var untried = map[string]string{
 	"D51": "wrong wall clocks",
 	"D52": "a clock that really freezes or is slewed",
 	"D57": "RENAME, and transactions in pipelines",
+	"D65": "five replicas, and a voter that has lost its data to damage",
+	"D66": "expiry, and merges",
 }
 
 // signs says which promises a failure breaks, by the first pattern that matches it. "aims" stands for its scenario's, which

@@ -69,6 +69,8 @@ var scenarios = []scenario{
 	{"merges", 140, mergesUnderFaults},
 	{"upgrade-new-calls", 70, newCallsInAnUpgrade},
 	{"backup-instants", 60, manyInstants},
+	{"transactions-watch", 60, watchesAcrossFaults},
+	{"five-zones", 50, fiveAcrossZones},
 	{"zones-crowded", 70, zoneReturns},
 	{"grow-figures", 50, figuresOfAGrowth},
 	{"volumes-missing", 60, startsWithoutVolumes},

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -57,7 +58,27 @@ func twoSlowNodes(r *run) {
 	<-end
 	heal()
 	r.expectNoFailure("with two slow nodes", r.sinceLoaded())
-	r.expectEven(r.nodes, 90*time.Second)
+	deadline := time.Now().Add(90 * time.Second)
+	r.do("wait", "--even", "--timeout", "90s")
+	expectOnlySlowExcused(r, r.status())
+	r.expectEvenOnceWell(time.Until(deadline))
+}
+
+// expectOnlySlowExcused checks a status that says even while nodes may be marked slow: it must name those, and the others must be even.
+func expectOnlySlowExcused(r *run, s status) {
+	if !s.Even {
+		return
+	}
+	var well []*node
+	for _, n := range r.nodes {
+		if !s.of(n).Slow {
+			well = append(well, n)
+			continue
+		}
+		named := regexp.MustCompile(`\b` + n.String() + `\b`)
+		r.expect(slices.ContainsFunc(s.Excused, named.MatchString), "even, but %v is slow and not among the excused: %q", n, s.Excused)
+	}
+	r.expectEvenCounts(s, well)
 }
 
 func allSlowAlike(r *run) {
