@@ -9,7 +9,9 @@ import (
 	"github.com/drover-kv/drover/cmd/internal/cli"
 )
 
-func main() {
+func main() { cli.Main(rootCommand()) }
+
+func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "drover",
 		Short: "A replicated key-value store that grows and shrinks while it serves",
@@ -23,5 +25,5 @@ A flag that is not given is read from the environment: --addr from DROVER_ADDR,
   drover status`,
 	}
 	root.AddCommand(cli.NodeCommand(nil), demoCommand())
-	cli.Main(root)
+	return root
 }

@@ -37,7 +37,7 @@ func register(more ...*cobra.Command) { commands = append(commands, more...) }
 func Main(root *cobra.Command) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	if err := complete(root).ExecuteContext(ctx); err != nil {
+	if err := Complete(root).ExecuteContext(ctx); err != nil {
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
 		}
@@ -46,7 +46,8 @@ func Main(root *cobra.Command) {
 	}
 }
 
-func complete(root *cobra.Command) *cobra.Command {
+// Complete adds the commands of this package to root, and returns it.
+func Complete(root *cobra.Command) *cobra.Command {
 	root.Version, root.SilenceUsage, root.SilenceErrors = buildVersion(), true, true
 	root.PersistentPreRunE = settleFlags
 	root.SetFlagErrorFunc(UsageError)
