@@ -7,7 +7,7 @@ That includes `store/data/marker.manifest.*`. The node gave up all its replicas,
 
 **Fix.** A salvage puts the marker back. It names the newest manifest, and only if `SYNCED` shows that this one has been synced. An older manifest would lack durable writes, so in any other case all is given up as before.
 
-**Cost.** None. A node whose `LOCK` has gone with the other empty files [counts as a copy](../../docs/operating.md#copies-of-a-directory), as before.
+**Cost.** None. A node whose `LOCK` has gone with the other empty files [counts as a copy](../../docs/failures.md#copies-of-a-directory), as before.
 
 **Test.** `TestLostMarkersCostNothing` and `TestALostMarkerDoesNotBringBackAnOlderManifest`. On real processes all 3,000 keys read again, also in a directory that 0.1.0 had written, and 0.1.0 could go back to it.
 

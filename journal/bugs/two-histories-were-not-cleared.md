@@ -2,7 +2,7 @@
 
 Closed by [a soak](../measurements/soak-of-0.3.0.md), with its cause unknown.
 
-**How it shows.** In [early runs of `chaos`](../../docs/guarantees.md#the-record-of-drover-lab-chaos), three histories failed their check. One was kept, and is linearizable. Of the two that were lost, one had run out of time.
+**How it shows.** In [early runs of `chaos`](../measurements/chaos-before-0.3.0.md), three histories failed their check. One was kept, and is linearizable. Of the two that were lost, one had run out of time.
 
 **Cause.** Not known for the other.
 

@@ -68,4 +68,4 @@ and then with the counter, was 8.9 and 9.6 ms, 8.4 and 5.6 ms, and natively 9.3 
 
 ## Unequal zones
 The benchmark decides for itself whether a cluster is even, and had not followed a change in the planner. It expected one node in a zone of its own to hold a replica of every range, which the planner no
-longer does, so such a cluster would never have counted as even. It now applies the rule in [docs/operating.md](../../docs/operating.md#unequal-zones), still with code of its own.
+longer does, so such a cluster would never have counted as even. It now applies the rule in [docs/operating.md](../../docs/internals/rules.md#zones), still with code of its own.

@@ -63,7 +63,7 @@ the slow copy was saving nothing. The same rule ends a loop that the review had 
 
 ## Zones
 Spreading over zones had the priority of a repair, and its limit came from the number of zone names alone. It is now balancing, and the limit depends on
-[the zones' sizes](../../docs/operating.md#unequal-zones).
+[the zones' sizes](../../docs/internals/rules.md#zones).
 
 Our first rule was that the small zones must have half as many nodes as the largest. In the simulator, 10 of 1,285 seeds then ended without their zones apart. With its seven nodes
 at most, those are clusters like 3, 2 and 1, where anyone would expect separation. So the rule is now stated as a cost: surviving the loss of a zone is worth twice an equal share,

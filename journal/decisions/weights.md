@@ -16,7 +16,7 @@ Machines differ by two times, lose up to 17% of their time, and pause. With the 
 Its clients are still a stand-in for the router, which needs goroutines and sockets.
 
 ## The design
-Nodes only measure. Each reports, for each peer, the median of five windows' longest delays. One pure function at the planner makes weights of that. [The rules](../../docs/operating.md#slow-nodes) are in the manual.
+Nodes only measure. Each reports, for each peer, the median of five windows' longest delays. One pure function at the planner makes weights of that. [The rules](../../docs/internals/rules.md#slow-nodes) are in the manual.
 
 | Choice | The other way | Why not |
 |---|---|---|

@@ -169,7 +169,7 @@ The two scenarios that had failed at `7ee8ac8` passed. **Two others failed,** wh
 
 Both fit a rule that is new in `da89014`: a node that was slow is left out of "even" until it has its leaders back. That is an inference, since the harness does not record whom the status leaves out.
 Under that rule `wait --even` can return while a sound node leads nothing, and both scenarios ended there, so neither showed that the leaders do return.
-In `slow-one` the mark also went before the node had its share, although [Operating](../../docs/operating.md#slow-nodes) says that it stays until the leaders are back.
+In `slow-one` the mark also went before the node had its share, although [Operating](../../docs/internals/rules.md#slow-nodes) says that it stays until the leaders are back.
 
 `chaos --seed 5273 --for 12m` passed all 11 of its checks on a fourth VM, with 96 faults, 3,102 moves and 1.7 million requests. The longest silence of a range with a majority was 2.1 s.
 At that commit its check that load evens out took the status's word for "even", so it could not have seen what the two scenarios did.
