@@ -1,13 +1,13 @@
 # The journal
 
 Why Drover is built as it is. Each entry gives a problem, what was tried, the figures, and what failed. Entries describe the
-commit that they name, and are not kept up to date: for how things stand, read [docs/](../docs/internals/architecture.md).
+commit that they name, and are not kept up to date: for how things stand, read [the manual](../README.md#the-manual).
 Many use names that have since changed: see [Old words](#old-words).
 
 | Folder | An entry is |
 |---|---|
 | [decisions](INDEX.md#decisions) | One design decision, with every option that was tried |
-| [measurements](INDEX.md#measurements) | A run or a check, with its figures |
+| [measurements](INDEX.md#measurements) | A run or a check, with its figures. The reports of earlier releases' runs are in [results](measurements/results) |
 | [bugs](INDEX.md#open-bugs) | One bug: how it showed, its cause, its fix and its test. While it is open, the line under its title is `Status: open.` |
 
 [INDEX.md](INDEX.md) lists them all. After adding an entry or closing a bug, run `go run ./tools/journal`.
@@ -21,7 +21,25 @@ Many use names that have since changed: see [Old words](#old-words).
 5. [simulator](decisions/simulator.md), and then [bugs](bugs/early-bugs.md): how it is tested, and what that found.
 6. [full-size](measurements/full-size.md): what happened on real machines.
 
-## By subject
+## The key decisions of 0.3.0
+Release 0.2.0 tipped over on machines of 4 cores, and had three kinds of wrong answer that we had called impossible to mend. [quarter](measurements/quarter.md) follows the first through every run, and is the best entry to read first.
+
+| Decision | The problem |
+|---|---|
+| [One sync for a batch](decisions/one-sync.md) | A batch took two syncs, and the log's disk was 47% of the median write during moves |
+| [A steady path around the Raft library](decisions/steady-path.md) | A write to a cold range made 164 allocations, most of them the library's |
+| [Several whole loops](decisions/several-loops.md) | 82% of slow writes came while a node's one loop was behind and a quarter of the machine idle |
+| [One ledger on each node](decisions/ledger.md), and [credit from followers](decisions/followers-grant-credit.md) | About 25 things held back or refused work, and none limited a follower's |
+| [Weights in place of verdicts](decisions/weights.md), and [one state for each link](decisions/link-states.md) | A slow node shed all its leaders, which made the next one slow: 75 verdicts in a run with no fault |
+| [Cheaper reads that miss the cache](decisions/cheap-misses.md) | They took 27% of all CPU, and tipped new leaders over |
+| [Cheaper snapshots](decisions/cheap-snapshots.md), and [base files](decisions/base-files.md), which won their trial but are not shipped | A moved GB cost about 20 CPU seconds, where sending files costs 1 |
+| [Every start is in doubt](decisions/every-start-is-in-doubt.md) | A disk from a snapshot could vote, and lose a confirmed write |
+| [The asker's clock vouches for the lease](decisions/vouched-reads.md) | A leader that was frozen with its clock gave stale reads |
+| [Keys age by a majority of clocks](decisions/receipts.md) | A lock with 8 s to live outlasted an outage of 12 s |
+| [A voter that has only a log](decisions/log-only-voter.md) | A range whose majority needed a snapshot was down for the whole copy |
+| [Transactions](decisions/transactions.md), and so [backups of one instant](decisions/backup-of-one-instant.md) | An application could not take stock and record the order together |
+
+## Earlier decisions, by subject
 | Subject | Entries |
 |---|---|
 | Consensus | [raft-library](decisions/raft-library.md), [reads](decisions/reads.md), [conditional-writes](decisions/conditional-writes.md), [expiry](decisions/expiry.md), [health](decisions/health.md), [slow-nodes](decisions/slow-nodes.md), [lapses](decisions/lapses.md), [shunning-on-suspicion](decisions/shunning-on-suspicion.md), [restarts](decisions/restarts.md), [upgrades](decisions/upgrades.md), [old-disks](decisions/old-disks.md), [waiting-replicas](decisions/waiting-replicas.md), [recover](decisions/recover.md) |

@@ -1,6 +1,6 @@
 # A range forgets all its old sessions in one step
 
-**How it showed.** A developer measured it. Forgetting 40,000 sessions held the node's loop for 25 ms, and a million would for a second. It takes a client that opens that many sessions with one range within a few seconds.
+**How it showed.** In a measurement. Forgetting 40,000 sessions held the node's loop for 25 ms, and a million would for a second. It takes a client that opens that many sessions with one range within a few seconds.
 
 **Cause.** The entry that passes a quarter of the retention had every replica look at all sessions, sort the old ones, and delete each one's record in that batch.
 

@@ -61,7 +61,7 @@ the first range. One bit there cost all the data. This adds a small file to each
 
 ## The scrub (`storage/scrub.go`)
 It reads each table and blob file, and the manifest, with `O_DIRECT` in pieces of 256 KB, and checks every block. So neither cache can
-vouch for the disk, and neither is filled. It goes from the newest file to the oldest and saves its place. My first version went the other
+vouch for the disk, and neither is filled. It goes from the newest file to the oldest and saves its place. The first version went the other
 way, and a node that wrote faster than it scrubbed, and restarted now and then, would never have come back to its old files.
 A store under 256 MiB is paced as if it were that large, so that an idle node does not read the same few files all the time.
 

@@ -1,6 +1,6 @@
 # Data far larger than memory
 
-**The problem.** At 18 TB nearly every read goes to the disk. With four times as much data as memory, at the brief's rate, one cluster had a read p99 of 360 ms
+**The problem.** At 18 TB nearly every read goes to the disk. With four times as much data as memory, at the main job's rate, one cluster had a read p99 of 360 ms
 and refused 860,000 requests. Another, with faster disks, had none of that. A count of the reads had found that a get costs one small read, and that the trouble lies elsewhere.
 
 **Method.** The [`deep` run](../../docs/internals/many-machines.md#the-deep-run), on cloud VMs of 8 cores whose disks answer in 0.1 ms. Each node has 12.8 GB of data, 3.2 GB of memory with

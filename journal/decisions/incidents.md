@@ -1,7 +1,7 @@
 # What an operator sees in an incident, and when a node is forgotten
 
 ## The problem
-Someone who tried Drover as a new user killed nodes under load and looked at the dashboard. It credited dead nodes with leaders and traffic, counted the
+An independent trial of Drover as a new user killed nodes under load and looked at the dashboard. It credited dead nodes with leaders and traffic, counted the
 unavailable ranges without naming them, had no chart of errors, and was mostly blank without a planner. Removed nodes stayed listed until there were 256 of them.
 
 ## Dead nodes

@@ -233,7 +233,7 @@ The last is probably a narrow miss, and older than the fixes. Eight ranges there
 | B1, B5, B6, B7, B9, B11, B12, B13, D2, D5, D6, D7, D9, D11, D12, D13, D14, D15, D17, D18, D20, D21, D23, D25, D27, D28, D29, D30, D32, D33, D35, D39, D40, D41, D47 | held |
 | B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
 
-The developers ran some scenarios themselves while they fixed. Of 13 at `297fc8e`, with seed 70105, 11 passed, `moves-needs-snapshot` failed with a silence of 5.2 s, and the end of `grow-skewed` was not seen.
+Some scenarios were also run while the fixes were made. Of 13 at `297fc8e`, with seed 70105, 11 passed, `moves-needs-snapshot` failed with a silence of 5.2 s, and the end of `grow-skewed` was not seen.
 `disk-slow-election` and `overload-large-values` were run again between attempts at their fixes, and failed.
 
 ## Before and amid the fixes

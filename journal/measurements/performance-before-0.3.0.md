@@ -193,8 +193,8 @@ In detail, the three runs of `19d9853`:
 The independent check tried one setting of the floor; the others took the best of several.
 
 ## An independent check
-Someone who had not written Drover ran it at `054a3ef`, on machines as they came and with workloads that it had not seen. In 742 million checked requests they found no wrong answer.
-They did find these, each in one or a few runs.
+An independent check ran Drover at `054a3ef`, on machines as they came and with workloads that it had not seen. In 742 million checked requests it found no wrong answer.
+It did find these, each in one or a few runs.
 
 | Trial | What happened |
 |---|---|
