@@ -175,6 +175,16 @@ func TestAScanTeachesTheNextWhichKeysExist(t *testing.T) {
 	Expect(t, "after a drop", scanCached(db, 1, Everything), "unknown")
 }
 
+// The committer's timer may go off long after its layer was committed, and then catches up in this way.
+func TestCatchingUpWithNoWriteKeepsNoScanFromFillingTheCache(t *testing.T) {
+	db := openWithRows(t, vfs.NewMem(), "")
+	fillRows(t, db)
+	Write(db, engine.Home{Space: 1}, "c=followed")
+	Load(t, db) // Waits for the commit.
+	Must(t, db.Scan(1, Everything, func(_, _ []byte) bool { return db.CatchUp() == nil }))
+	Expect(t, "the last row", getCached(db, 1, "c"), ">followed")
+}
+
 // The row of a dropped key stays in the cache, and says nothing about whether the key index lists it.
 func TestAKeyThatIsWrittenAgainAfterADropIsListed(t *testing.T) {
 	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
