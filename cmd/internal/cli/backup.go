@@ -37,6 +37,9 @@ its share, the backup starts again. It is paced like moves: see move-rate in "dr
 ` + backupPlaces,
 		Example: "  drover backup --to file:///mnt/backups/$(date +%F)\n  drover backup --to s3://my-bucket/drover/$(date +%F)",
 	}
+	// This gains a backup that outlasts restarts and holds no write: in six runs the slowest write took 16 to 42 ms, against 16 to 104.
+	// It is off because a restore may then have part of a transaction. Turn it on if nodes restart too often for a backup
+	// to end, or if no client uses transactions. See journal/decisions/backup-of-one-instant.md.
 	cmd.Flags().BoolVar(&perKey, "per-key", false, "read each key at a moment of its own: no restart starts the backup again, but a restore may tear transactions")
 	return jobCommand(cmd, TargetFlags(cmd), "to", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
 		m, err := job.Backup(ctx, cfg, perKey)
@@ -92,6 +95,8 @@ Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
 	})
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read and check the backup; any cluster can do that")
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "give up an unfinished restore, and let clients use the keys that it has loaded")
+	// These two gain an import that would otherwise be refused. They are off because the cluster is then no exact copy of the source.
+	// Turn them on to join several sources, or once the keys that are left out are known to be needless. See journal/decisions/buckets-and-imports.md.
 	cmd.Flags().BoolVar(&fromRedis.Add, "add", false, "from Redis: allow a cluster that has keys, and copy those that it lacks")
 	cmd.Flags().BoolVar(&fromRedis.SkipUnsupported, "skip-unsupported", false, "from Redis: leave out keys of other types, and those that are too large")
 	cmd.Flag("from").Usage += "; or redis://HOST:PORT"
