@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -19,7 +20,10 @@ type fake struct {
 }
 
 func (f *fake) Put(_ context.Context, key, value []byte) error {
-	time.Sleep(100 * time.Microsecond)
+	time.Sleep(time.Millisecond)
+	if f.flaw == "stalls" {
+		time.Sleep(2 * time.Second)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	k := string(key)
@@ -35,6 +39,7 @@ func (f *fake) Put(_ context.Context, key, value []byte) error {
 }
 
 func (f *fake) Get(_ context.Context, key []byte) ([]byte, bool, error) {
+	time.Sleep(time.Millisecond)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.flaw == "lags" && f.lastPut == string(key) {
@@ -43,12 +48,15 @@ func (f *fake) Get(_ context.Context, key []byte) ([]byte, bool, error) {
 	return f.now[string(key)], true, nil
 }
 
-func drive(t *testing.T, flaw string) (*Outcome, error) {
-	began := time.Now()
-	return Drive(t.Context(), Store{
-		Clients:    []Client{&fake{flaw: flaw, now: map[string][]byte{}, was: map[string][]byte{}}},
-		CPUSeconds: func(context.Context) (float64, error) { return time.Since(began).Seconds(), nil },
-	}, Plan{Keys: 200, Callers: []int{2}, Measure: 300 * time.Millisecond}, func(string) {})
+func drive(t *testing.T, flaw string) (out *Outcome, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		out, err = Drive(t.Context(), Store{
+			Clients:    []Client{&fake{flaw: flaw, now: map[string][]byte{}, was: map[string][]byte{}}},
+			CPUSeconds: func(context.Context) (float64, error) { return time.Since(began).Seconds(), nil },
+		}, Plan{Keys: 200, Callers: []int{2}, Measure: 300 * time.Millisecond}, func(string) {})
+	})
+	return out, err
 }
 
 func TestASoundStorePasses(t *testing.T) {
@@ -69,6 +77,12 @@ func TestWrongAnswersAreReported(t *testing.T) {
 		if out, err := drive(t, flaw); err != nil || out.Violations == 0 || len(out.Problems) == 0 {
 			t.Errorf("a store that %s: %+v, %v", flaw, out, err)
 		}
+	}
+}
+
+func TestAStallThatOutlastsAStepIsMeasured(t *testing.T) {
+	if out, err := drive(t, "stalls"); err != nil || out.Writes[0].P50Ms < 2000 {
+		t.Errorf("got %+v, %v", out, err)
 	}
 }
 

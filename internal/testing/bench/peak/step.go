@@ -34,9 +34,10 @@ type Step struct {
 
 func (d *driver) step(ctx context.Context, callers int, do request) (Step, error) {
 	c := d.start(ctx, callers, do)
-	before, err := d.sampleAfter(ctx, d.plan.WarmUp)
-	c.measuring.Store(true)
-	after, laterErr := d.sampleAfter(ctx, d.plan.Measure)
+	clock.Sleep(ctx, d.plan.WarmUp)
+	before, err := d.sample(ctx)
+	c.measure(ctx, d.plan.Measure)
+	after, laterErr := d.sample(ctx)
 	c.measuring.Store(false)
 	c.stop()
 
@@ -60,8 +61,8 @@ type sample struct {
 	servers, driver float64
 }
 
-func (d *driver) sampleAfter(ctx context.Context, wait time.Duration) (sample, error) {
-	if !clock.Sleep(ctx, wait) {
+func (d *driver) sample(ctx context.Context) (sample, error) {
+	if ctx.Err() != nil {
 		return sample{}, ctx.Err()
 	}
 	servers, err := d.CPUSeconds(ctx)
@@ -72,9 +73,9 @@ func (d *driver) sampleAfter(ctx context.Context, wait time.Duration) (sample, e
 
 // A crowd is running callers.
 type crowd struct {
-	measuring, stopping atomic.Bool
-	cancel              func()
-	running             sync.WaitGroup
+	measuring, answered, stopping atomic.Bool
+	cancel                        func()
+	running                       sync.WaitGroup
 
 	shards [256]struct {
 		mu     sync.Mutex
@@ -116,11 +117,21 @@ func (c *crowd) record(caller int, sent time.Time, err error) {
 		shard.mu.Lock()
 		_ = shard.micros.RecordValue(min(time.Since(sent), giveUp).Microseconds()) // Fails only out of range.
 		shard.mu.Unlock()
+		if !c.answered.Load() { // A store each time would have the callers share a cache line.
+			c.answered.Store(true)
+		}
 	case err != nil && !errors.Is(err, errBusy):
 		if c.failed.Add(1) == 1 {
 			c.failure.Store(new(err.Error()))
 		}
 		time.Sleep(20 * time.Millisecond) // Refusing a spinning caller would eat the store's CPU.
+	}
+}
+
+// measure counts answers for d. If a stall takes up all of that, it goes on for as long again, until giveUp.
+func (c *crowd) measure(ctx context.Context, d time.Duration) {
+	c.measuring.Store(true)
+	for waited := d; clock.Sleep(ctx, d) && !c.answered.Load() && waited < giveUp; waited += d {
 	}
 }
 
