@@ -7,7 +7,10 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"unicode/utf8"
+
+	"github.com/drover-kv/drover/internal/cluster/api/memhttp"
 )
 
 func FuzzKeySurvivesJSON(f *testing.F) {
@@ -46,20 +49,20 @@ func (echo) Drain(_ context.Context, d DrainRequest) error {
 }
 
 func TestClientSkipsDeadAddressAndKeepsErrors(t *testing.T) {
-	dead := httptest.NewServer(nil)
-	live := httptest.NewServer(Handler(echo{}))
-	defer live.Close()
-	dead.Close()
-	c := NewClient([]string{dead.Listener.Addr().String(), live.Listener.Addr().String()}, nil)
-	defer c.Close()
+	synctest.Test(t, func(t *testing.T) {
+		var network memhttp.Network
+		network.Serve(t, "live:1", Handler(echo{}))
+		c := NewClient([]string{"dead:1", "live:1"}, network.Dial)
+		defer c.Close()
 
-	if err := c.Drain(t.Context(), DrainRequest{Node: 4}); CodeOf(err) != Refused || err.Error() != "not n4" {
-		t.Errorf("drain: %v", err)
-	}
-	got, err := c.Ranges(t.Context(), RangeQuery{ID: 7, Key: new(Key("\xfe&k"))})
-	if err != nil || got[0].ID != 7 || got[0].Start != "\xfe&k" {
-		t.Errorf("ranges: %+v, %v", got, err)
-	}
+		if err := c.Drain(t.Context(), DrainRequest{Node: 4}); CodeOf(err) != Refused || err.Error() != "not n4" {
+			t.Errorf("drain: %v", err)
+		}
+		got, err := c.Ranges(t.Context(), RangeQuery{ID: 7, Key: new(Key("\xfe&k"))})
+		if err != nil || got[0].ID != 7 || got[0].Start != "\xfe&k" {
+			t.Errorf("ranges: %+v, %v", got, err)
+		}
+	})
 }
 
 // waiting is a node that belongs to no cluster yet.
@@ -71,18 +74,18 @@ func (waiting) Status(context.Context) (Status, error) {
 
 // `drover init` depends on this answer, also when a node that it names is not up yet.
 func TestDeadAddressDoesNotHideANodesAnswer(t *testing.T) {
-	deadServer := httptest.NewServer(nil)
-	liveServer := httptest.NewServer(Handler(waiting{}))
-	defer liveServer.Close()
-	deadServer.Close()
-	dead, live := deadServer.Listener.Addr().String(), liveServer.Listener.Addr().String()
-	for _, addrs := range [][]string{{dead, live}, {live, dead}} {
-		c := NewClient(addrs, nil)
-		if _, err := c.Status(t.Context()); CodeOf(err) != NotBootstrapped {
-			t.Errorf("with only %s up, %v gave: %v", live, addrs, err)
+	synctest.Test(t, func(t *testing.T) {
+		const dead, live = "dead:1", "live:1"
+		var network memhttp.Network
+		network.Serve(t, live, Handler(waiting{}))
+		for _, addrs := range [][]string{{dead, live}, {live, dead}} {
+			c := NewClient(addrs, network.Dial)
+			if _, err := c.Status(t.Context()); CodeOf(err) != NotBootstrapped {
+				t.Errorf("with only %s up, %v gave: %v", live, addrs, err)
+			}
+			c.Close()
 		}
-		c.Close()
-	}
+	})
 }
 
 // parseOnly takes whatever request the handler has made sense of.

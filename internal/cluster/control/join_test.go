@@ -6,90 +6,85 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/cluster/api/memhttp"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 )
 
 func TestInitWaitsForAListedNodeThatIsStillStarting(t *testing.T) {
-	cfg := Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
-	cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
-	}
-	late := NewAgent(cfg)
-	var calls atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if calls.Add(1) == 2 {
-			late.joining.mu.Lock()
-			late.joining.request = &JoinRequest{Token: 2}
-			late.joining.mu.Unlock()
+	synctest.Test(t, func(t *testing.T) {
+		var network memhttp.Network
+		cfg := Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Dial: network.Dial}
+		late := NewAgent(cfg)
+		var calls atomic.Int32
+		network.Serve(t, "late:7400", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if calls.Add(1) == 2 {
+				late.joining.mu.Lock()
+				late.joining.request = &JoinRequest{Token: 2}
+				late.joining.mu.Unlock()
+			}
+			late.Handler().ServeHTTP(w, r)
+		}))
+		cfg.Join = []string{"late:7400"}
+		a := NewAgent(cfg)
+		defer a.rpc.Close()
+		if _, others, err := a.checkJoinList(t.Context()); err != nil || !others[2] {
+			t.Errorf("bootstrapped with %v: %v", others, err)
 		}
-		late.Handler().ServeHTTP(w, r)
-	}))
-	defer server.Close()
-	cfg.Join = []string{server.Listener.Addr().String()}
-	a := NewAgent(cfg)
-	defer a.rpc.Close()
-	if _, others, err := a.checkJoinList(t.Context()); err != nil || !others[2] {
-		t.Errorf("bootstrapped with %v: %v", others, err)
-	}
+	})
 }
 
-// waitingAt serves a node that waits to join, and has the given token.
-func waitingAt(t *testing.T, token membership.Token) *httptest.Server {
+// waitingNode is the handler of a node that waits to join, and has the given token.
+func waitingNode(t *testing.T, token membership.Token) http.Handler {
 	a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
 	a.joining.request = &JoinRequest{Token: token}
-	server := httptest.NewServer(a.Handler())
-	t.Cleanup(server.Close)
-	return server
+	return a.Handler()
 }
 
 // The one name on the list stands for several nodes, and for IPv6 addresses on which none listens.
 func TestEveryAddressOfANameMustAnswerBeforeInitIsAdvised(t *testing.T) {
-	second, third := waitingAt(t, 2), waitingAt(t, 3)
-	servers := map[string]*httptest.Server{"127.0.0.2:7400": second}
-	a := NewAgent(Config{
-		Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Join: []string{"db:7400"},
-		LookUp: func(context.Context, string) ([]netip.Addr, error) {
-			return []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr("127.0.0.3"), netip.MustParseAddr("127.0.0.2")}, nil
-		},
-		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			if server := servers[addr]; server != nil {
-				return new(net.Dialer).DialContext(ctx, "tcp", server.Listener.Addr().String())
-			}
-			return nil, errors.New("no route")
-		},
+	synctest.Test(t, func(t *testing.T) {
+		var network memhttp.Network
+		network.Serve(t, "127.0.0.2:7400", waitingNode(t, 2))
+		a := NewAgent(Config{
+			Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Join: []string{"db:7400"},
+			LookUp: func(context.Context, string) ([]netip.Addr, error) {
+				return []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr("127.0.0.3"), netip.MustParseAddr("127.0.0.2")}, nil
+			},
+			Dial: network.Dial,
+		})
+		defer a.rpc.Close()
+		a.joining.request = &JoinRequest{Token: 1}
+		a.listening.Store(int64(clock.Now().Add(-remindTime)))
+		why := func() string { return a.whyWaiting(a.callRoll(t.Context(), a.cfg.Join)).Error() }
+
+		if got, want := why(), "127.0.0.2:7400 (db) has no cluster; 127.0.0.3:7400 (db) does not answer: no route"; got != want {
+			t.Errorf("it waits because %s", got)
+		}
+		network.Serve(t, "127.0.0.3:7400", waitingNode(t, 3))
+		if got := why(); !strings.Contains(got, "drover init") {
+			t.Errorf("it waits because %s", got)
+		}
+		if _, others, err := a.checkJoinList(t.Context()); err != nil || founders(others) != 3 {
+			t.Errorf("init would await %v: %v", others, err)
+		}
+
+		_, _ = a.answerGreeting(t.Context(), coordinator.Greeting{Cluster: 7, Addr: "survivor:7400"})
+		if got := why(); strings.Contains(got, "drover init") || !strings.Contains(got, "survivor:7400") {
+			t.Errorf("it waits because %s", got)
+		}
+		if _, _, err := a.checkJoinList(t.Context()); err == nil {
+			t.Error("init would found a second cluster")
+		}
 	})
-	defer a.rpc.Close()
-	a.joining.request = &JoinRequest{Token: 1}
-	a.listening.Store(int64(clock.Now().Add(-remindTime)))
-	why := func() string { return a.whyWaiting(a.callRoll(t.Context(), a.cfg.Join)).Error() }
-
-	if got, want := why(), "127.0.0.2:7400 (db) has no cluster; 127.0.0.3:7400 (db) does not answer: no route"; got != want {
-		t.Errorf("it waits because %s", got)
-	}
-	servers["127.0.0.3:7400"] = third
-	if got := why(); !strings.Contains(got, "drover init") {
-		t.Errorf("it waits because %s", got)
-	}
-	if _, others, err := a.checkJoinList(t.Context()); err != nil || founders(others) != 3 {
-		t.Errorf("init would await %v: %v", others, err)
-	}
-
-	_, _ = a.answerGreeting(t.Context(), coordinator.Greeting{Cluster: 7, Addr: "survivor:7400"})
-	if got := why(); strings.Contains(got, "drover init") || !strings.Contains(got, "survivor:7400") {
-		t.Errorf("it waits because %s", got)
-	}
-	if _, _, err := a.checkJoinList(t.Context()); err == nil {
-		t.Error("init would found a second cluster")
-	}
 }
 
 func TestAFailedLookUpIsNoEvidenceThatANodeCannotBeReached(t *testing.T) {
@@ -106,15 +101,16 @@ func TestAFailedLookUpIsNoEvidenceThatANodeCannotBeReached(t *testing.T) {
 }
 
 func TestInitOutwaitsTheCallOfAMemberThatHasBeenWiped(t *testing.T) {
-	wiped := waitingAt(t, 2).Listener.Addr().String()
-	dial := func(ctx context.Context, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", wiped)
-	}
-	a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Join: []string{wiped}, Dial: dial})
-	defer a.rpc.Close()
-	a.joining.request = &JoinRequest{Token: 1}
-	a.joining.seeker, a.joining.soughtAt = coordinator.Greeting{Cluster: 7, Addr: wiped}, clock.Now().Add(time.Second-2*remindTime)
-	if _, _, err := a.checkJoinList(t.Context()); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const wiped = "wiped:7400"
+		var network memhttp.Network
+		network.Serve(t, wiped, waitingNode(t, 2))
+		a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Join: []string{wiped}, Dial: network.Dial})
+		defer a.rpc.Close()
+		a.joining.request = &JoinRequest{Token: 1}
+		a.joining.seeker, a.joining.soughtAt = coordinator.Greeting{Cluster: 7, Addr: wiped}, clock.Now().Add(time.Second-2*remindTime)
+		if _, _, err := a.checkJoinList(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
 }

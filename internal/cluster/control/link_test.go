@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -17,16 +18,18 @@ import (
 )
 
 func TestASplitDoesNotWaitForALostPlanner(t *testing.T) {
-	a := NewAgent(Config{Dir: t.TempDir()})
-	if err := a.SetIdentity(Identity{Cluster: 7, Node: 1, Token: 1}); err != nil {
-		t.Fatal(err)
-	}
-	a.reporter.Failed(a.reporter.Draft(0))
-	ctx, cancel := context.WithTimeout(t.Context(), plannerElectionTimeout/2)
-	defer cancel()
-	if err := new(splitter{agent: a}).splitAll(ctx, nil); err != nil {
-		t.Errorf("with nothing left to split: %v", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		a := NewAgent(Config{Dir: t.TempDir()})
+		if err := a.SetIdentity(Identity{Cluster: 7, Node: 1, Token: 1}); err != nil {
+			t.Fatal(err)
+		}
+		a.reporter.Failed(a.reporter.Draft(0))
+		ctx, cancel := context.WithTimeout(t.Context(), plannerElectionTimeout/2)
+		defer cancel()
+		if err := new(splitter{agent: a}).splitAll(ctx, nil); err != nil {
+			t.Errorf("with nothing left to split: %v", err)
+		}
+	})
 }
 
 func TestAReportThatThePlannerCannotReadDoesNotSilenceTheNode(t *testing.T) {

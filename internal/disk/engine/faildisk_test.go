@@ -88,12 +88,12 @@ type failingDisk struct {
 	openFiles atomic.Int64
 	cloning   sync.Mutex
 
-	mu       sync.Mutex // The fields below may be read without it while the disk is not armed.
-	armed    bool
-	seen     int
-	failures int
-	first    diskOp
-	firstAt  time.Time
+	mu        sync.Mutex // The fields below may be read without it while the disk is not armed.
+	armed     bool
+	seen      int
+	failures  int
+	first     diskOp
+	waitedOut bool // See letFirstReadFinish.
 
 	dbStopped atomic.Bool
 }
@@ -120,8 +120,9 @@ func (d *failingDisk) setArmed(armed bool) {
 // would otherwise race with that read to be the reason why the DB stops.
 // The caller holds mu, so that no read can fail first between this check and op's own failure.
 func (d *failingDisk) letFirstReadFinish(op diskOp) {
-	for d.armed && d.fault.name == "dead disk" && d.first.name == "pread" && !strings.Contains(d.first.path, "staging") && op.name != "pread" {
-		if d.dbStopped.Load() || time.Since(d.firstAt) > time.Second {
+	for naps := 0; d.armed && d.fault.name == "dead disk" && d.first.name == "pread" && !strings.Contains(d.first.path, "staging") && op.name != "pread"; naps++ {
+		d.waitedOut = d.waitedOut || naps == 1000 // They are counted, since time also passes while the process stands still.
+		if d.dbStopped.Load() || d.waitedOut {
 			return
 		}
 		d.mu.Unlock()
@@ -142,7 +143,7 @@ func (d *failingDisk) inject(op diskOp) error {
 	case d.seen <= d.sound:
 		return nil
 	case d.failures == 0:
-		d.first, d.firstAt = op, time.Now()
+		d.first = op
 	case d.fault.repeats == never, d.fault.repeats == atOnePlace && op != d.first, d.failures == d.fault.limit():
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -367,7 +368,10 @@ func TestAPowerCutDuringAStartIsNotDamage(t *testing.T) {
 
 	var cuts []*vfs.MemFS
 	luck := rand.New(rand.NewPCG(1, 1))
+	var mu sync.Mutex // A compaction may sync beside the copier.
 	Must(t, open(t, Hooked(disk, func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
 		for i := 0; i < 20 && IsSync(op); i++ {
 			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: luck}))
 		}

@@ -119,13 +119,14 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 		total       = Counts{}
 		ran, failed int
 		simulated   time.Duration
+		digest      uint64 // The same for the same seeds, on any number of cores.
 		taken       atomic.Uint64
 		workers     sync.WaitGroup
 	)
 	record := func(seed uint64, r Result) (more bool) {
 		mu.Lock()
 		defer mu.Unlock()
-		ran, simulated = ran+1, simulated+r.Elapsed
+		ran, simulated, digest = ran+1, simulated+r.Elapsed, digest+r.Digest
 		for name, n := range r.Counts {
 			total[name] += n
 		}
@@ -148,7 +149,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
+	t.Logf("%d seeds, %d failed, %.1f simulated hours, digest %x\n%s", ran, failed, simulated.Hours(), digest, table(total))
 	if failed > 0 {
 		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -transactions for one of TestTransactions, -load SCENE for one of TestLoad, or -bad-pages for one of TestBadPages")
 		return
