@@ -88,8 +88,9 @@ func (r *rig) crowd(ctx context.Context, report *Report) error {
 // besides its callers' requests, but that is what the nodes have answered besides.
 type tripCount struct {
 	at               time.Time
-	calls, writes    float64 // Answered, by the callers' count.
-	served, unserved float64 // By the nodes'.
+	calls, writes    float64       // Answered, by the callers' count.
+	served, unserved float64       // By the nodes'.
+	cpu              time.Duration // Of this process, which has the clients and the checks.
 }
 
 // followTrips counts every second, until the function that it returns is called. That fails
@@ -112,6 +113,11 @@ func (r *rig) followTrips(ctx context.Context) func() ([]tripCount, error) {
 }
 
 func (r *rig) countTrips(ctx context.Context) (c tripCount, err error) {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		return c, err
+	}
+	c.cpu = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	c.unserved, err = r.total(ctx, metricUnserved)
 	if err != nil {
 		return c, err
@@ -136,6 +142,7 @@ func (r *Report) addTrips(samples []tripCount) error {
 	asked, repeated := samples[even].extraSince(samples[0])
 	r.Figures["asked_first_percent"], r.Figures["repeated_percent"] = tally.Round(asked), tally.Round(repeated)
 	r.Figures["extra_trip_percent"] = tally.Round(asked + repeated)
+	r.Figures["load_busy_cores"] = tally.Round(float64(samples[even].cpu-samples[0].cpu) / float64(samples[even].at.Sub(samples[0].at)))
 	if later := samples[even:]; len(later) > 2 {
 		asked, repeated = later[len(later)-1].extraSince(later[0])
 		r.Figures["extra_trip_after_percent"] = tally.Round(asked + repeated)
