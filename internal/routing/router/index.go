@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
@@ -20,7 +19,7 @@ const (
 //
 // A search is on the way of every request, and its time goes on cache misses. A
 // B-tree of strings takes one for each comparison, so here each level packs its
-// keys into one string, and is rewritten to add one. A binary search still waits for one
+// keys into one array, and shifts them to add one. A binary search still waits for one
 // miss after another. So a leaf also has a number for each key, its head, and a search first
 // steps through those in order, which lets the processor fetch them together.
 type index struct {
@@ -29,7 +28,7 @@ type index struct {
 
 // A level is a sorted list of keys, each with a value.
 type level[V any] struct {
-	packed string
+	packed []byte
 	ends   []uint32 // Where in packed each key ends.
 	values []V
 
@@ -39,23 +38,27 @@ type level[V any] struct {
 
 // headOf returns the first eight bytes of rest, padded with zeros. Of two keys with the
 // same prefix, the one whose rest has the lesser head is the lesser.
-func headOf[K string | []byte](rest K) uint64 {
+func headOf(rest []byte) uint64 {
 	var head [8]byte
 	copy(head[:], rest)
 	return binary.BigEndian.Uint64(head[:])
 }
 
-func (l *level[V]) key(i int) string {
+// start returns where in packed the key at position i begins, or would.
+func (l *level[V]) start(i int) int {
 	if i == 0 {
-		return l.packed[:l.ends[0]]
+		return 0
 	}
-	return l.packed[l.ends[i-1]:l.ends[i]]
+	return int(l.ends[i-1])
 }
+
+// key's result is valid until the level changes.
+func (l *level[V]) key(i int) []byte { return l.packed[l.start(i):l.ends[i]] }
 
 // floor returns the position of the last key that is not after key, or -1.
 func (l *level[V]) floor(key []byte) int {
 	from, to := l.narrow(key)
-	return from + sort.Search(to-from, func(i int) bool { return l.key(from+i) > string(key) }) - 1
+	return from + sort.Search(to-from, func(i int) bool { return string(l.key(from+i)) > string(key) }) - 1
 }
 
 // narrow returns positions such that the keys before from are less than key, and those from to on are greater.
@@ -73,46 +76,66 @@ func (l *level[V]) narrow(key []byte) (from, to int) {
 	for to = from; to < len(l.heads) && l.heads[to] == head; {
 		to++
 	}
-	if string(key[:l.shared]) != l.packed[:l.shared] { // This comes last so that its miss overlaps the others.
+	if string(key[:l.shared]) != string(l.packed[:l.shared]) { // This comes last so that its miss overlaps the others.
 		return 0, len(l.ends)
 	}
 	return from, to
 }
 
-func (l *level[V]) keys() []string {
-	keys := make([]string, len(l.ends), len(l.ends)+1)
-	for i := range keys {
-		keys[i] = l.key(i)
+// clone returns a copy of some entries, with no room to spare.
+func (l *level[V]) clone(from, to int) level[V] {
+	part := level[V]{
+		packed: slices.Clone(l.packed[l.start(from):l.start(to)]),
+		ends:   slices.Clone(l.ends[from:to]),
+		values: slices.Clone(l.values[from:to]),
 	}
-	return keys
+	part.shift(0, -l.start(from))
+	part.setHeads()
+	return part
 }
 
-func pack[V any](keys []string, values []V) level[V] {
-	l := level[V]{packed: strings.Join(keys, ""), ends: make([]uint32, len(keys)), values: values}
-	end := 0
-	for i, key := range keys {
-		end += len(key)
-		l.ends[i] = uint32(end)
+// shift moves the ends of the keys from position i on.
+func (l *level[V]) shift(i, by int) {
+	for ; i < len(l.ends); i++ {
+		l.ends[i] += uint32(by)
 	}
-	if len(keys) == 0 || len(keys) > maxLeafEntries {
-		return l
-	}
-	for first, last := keys[0], keys[len(keys)-1]; l.shared < len(first) && first[l.shared] == last[l.shared]; {
-		l.shared++
-	}
-	l.heads = make([]uint64, len(keys))
-	for i, key := range keys {
-		l.heads[i] = headOf(key[l.shared:])
-	}
-	return l
 }
 
-func (l *level[V]) insert(i int, key string, value V) {
-	*l = pack(slices.Insert(l.keys(), i, key), slices.Insert(l.values, i, value))
+// prefix returns the length of the prefix that all keys have. There must be one key at least.
+func (l *level[V]) prefix() (n int) {
+	for first, last := l.key(0), l.key(len(l.ends)-1); n < len(first) && first[n] == last[n]; {
+		n++
+	}
+	return n
+}
+
+func (l *level[V]) setHeads() {
+	if len(l.ends) == 0 || len(l.ends) > maxLeafEntries {
+		l.heads = nil
+		return
+	}
+	l.shared, l.heads = l.prefix(), slices.Grow(l.heads[:0], len(l.ends))
+	for i := range l.ends {
+		l.heads = append(l.heads, headOf(l.key(i)[l.shared:]))
+	}
+}
+
+func (l *level[V]) insert(i int, key []byte, value V) {
+	at := l.start(i)
+	l.packed, l.ends, l.values = slices.Insert(l.packed, at, key...), slices.Insert(l.ends, i, uint32(at)), slices.Insert(l.values, i, value)
+	l.shift(i, len(key))
+	if l.heads != nil && len(l.ends) <= maxLeafEntries && l.prefix() == l.shared {
+		l.heads = slices.Insert(l.heads, i, headOf(key[l.shared:]))
+	} else {
+		l.setHeads()
+	}
 }
 
 func (l *level[V]) remove(i int) {
-	*l = pack(slices.Delete(l.keys(), i, i+1), slices.Delete(l.values, i, i+1))
+	from, to := l.start(i), l.start(i+1)
+	l.packed, l.ends, l.values = slices.Delete(l.packed, from, to), slices.Delete(l.ends, i, i+1), slices.Delete(l.values, i, i+1)
+	l.shift(i, from-to)
+	l.setHeads()
 }
 
 // floor returns the last range that starts at or before key, or nil.
@@ -132,31 +155,32 @@ func (x *index) floor(key []byte) *rangeState {
 func (x *index) add(start string, state *rangeState) {
 	if len(x.leaves.values) == 0 {
 		// The first leaf stands under the least key, so that every key has a leaf.
-		x.leaves.insert(0, "", new(level[*rangeState]))
+		x.leaves.insert(0, nil, new(level[*rangeState]))
 	}
-	i := x.leaves.floor([]byte(start))
+	key := []byte(start)
+	i := x.leaves.floor(key)
 	leaf := x.leaves.values[i]
-	leaf.insert(leaf.floor([]byte(start))+1, start, state)
+	leaf.insert(leaf.floor(key)+1, key, state)
 	if len(leaf.values) > maxLeafEntries {
-		keys, half := leaf.keys(), maxLeafEntries/2
-		right := pack(keys[half:], slices.Clone(leaf.values[half:]))
-		*leaf = pack(keys[:half], slices.Clone(leaf.values[:half]))
-		x.leaves.insert(i+1, keys[half], &right)
+		const half = maxLeafEntries / 2
+		right := leaf.clone(half, len(leaf.values))
+		*leaf = leaf.clone(0, half)
+		x.leaves.insert(i+1, right.key(0), &right)
 	}
 }
 
 // remove takes out the ranges that start within span and that drop picks.
 func (x *index) remove(span ranges.Span, drop func(*rangeState) bool) {
 	leaves := &x.leaves
-	for i := max(leaves.floor([]byte(span.Start)), 0); i < len(leaves.values) && (span.End == "" || leaves.key(i) < span.End); i++ {
+	for i := max(leaves.floor([]byte(span.Start)), 0); i < len(leaves.values) && (span.End == "" || string(leaves.key(i)) < span.End); i++ {
 		leaf := leaves.values[i]
 		for j := len(leaf.values) - 1; j >= 0; j-- {
-			if span.Contains([]byte(leaf.key(j))) && drop(leaf.values[j]) {
+			if span.Contains(leaf.key(j)) && drop(leaf.values[j]) {
 				leaf.remove(j)
 			}
 		}
 		// Every leaf but the first stands under the start of its first range.
-		if i == 0 || len(leaf.values) > 0 && leaf.key(0) == leaves.key(i) {
+		if i == 0 || len(leaf.values) > 0 && slices.Equal(leaf.key(0), leaves.key(i)) {
 			continue
 		}
 		leaves.remove(i)
@@ -174,7 +198,7 @@ func (x *index) stretch(start string) ranges.Span {
 	for i := max(x.leaves.floor([]byte(start)), 0); i+1 < len(x.leaves.values) && span.End == ""; i++ {
 		n += len(x.leaves.values[i].values)
 		if n >= maxLeafEntries {
-			span.End = x.leaves.key(i + 1)
+			span.End = string(x.leaves.key(i + 1))
 		}
 	}
 	return span
