@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
@@ -60,7 +62,9 @@ func (l Located) Append(b []byte) []byte {
 // ReadLocated reads the answer to a Locate.
 func ReadLocated(r *codec.Reader) Located {
 	var l Located
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+	routes := r.Count()
+	l.Routes = slices.Grow(l.Routes, min(routes, MaxLocateRoutes))
+	for ; routes > 0 && r.Err() == nil; routes-- {
 		l.Routes = append(l.Routes, ranges.ReadRoute(r))
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {

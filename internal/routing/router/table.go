@@ -89,6 +89,13 @@ func (t *table) stateFor(route ranges.Route) *rangeState {
 	return state
 }
 
+// len returns the number of user ranges.
+func (t *table) len() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.byID)
+}
+
 // withID returns a user range, or nil.
 func (t *table) withID(id ranges.RangeID) *rangeState {
 	t.mu.RLock()
