@@ -69,3 +69,22 @@ func TestTheEstimateLeavesOutExpiredKeysOnceASlowSweepHasEnded(t *testing.T) {
 	l.run(w.Store, 2*time.Minute)
 	w.mustEstimateLastingKeys(t)
 }
+
+// An election tells the planner of a range's size. If it never heard that the range is empty, it would order no merge.
+func TestARangeThatExpiryEmptiesUnderANewLeaderIsReported(t *testing.T) {
+	l := newLone(t)
+	w := l.openWriter(Config{})
+	l.putKeys(w, 1, 32<<10, 5*time.Second)
+	l.run(w.Store, 2*time.Second)
+	s, err := l.open()
+	l.must(err)
+	l.run(s, time.Second)
+	if told, _ := s.Report(ranges.FirstRange); told.Leader == 0 || told.Bytes == 0 {
+		t.Fatalf("after the election, the report is %+v", told)
+	}
+	s.TakeMetered()
+	l.run(s, 20*time.Second)
+	if now, _ := s.Report(ranges.FirstRange); now.Bytes != 0 || len(s.TakeMetered()) != 1 {
+		t.Errorf("the range has %d bytes, or the planner is not told", now.Bytes)
+	}
+}
