@@ -114,3 +114,24 @@ func TestInitOutwaitsTheCallOfAMemberThatHasBeenWiped(t *testing.T) {
 		}
 	})
 }
+
+// A peer that was refused waits for over a second before it dials again, and a busy one for longer.
+func TestInitWaitsForAPeerThatIsSlowToDialAgain(t *testing.T) {
+	for _, again := range []bool{true, false} {
+		looks, first := 0, clock.Now().Add(-remindTime/2)
+		a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), SoughtAt: func() clock.Time {
+			if looks++; !again {
+				return first
+			} else if looks < 5 {
+				return clock.Now().Add(-remindTime / 2)
+			}
+			return clock.Now()
+		}})
+		defer a.rpc.Close()
+		a.listening.Store(int64(clock.Now().Add(-2 * remindTime)))
+		a.awaitSeekers(t.Context())
+		if _, _, err := a.checkJoinList(t.Context()); (err != nil) != again {
+			t.Errorf("the peer dials again: %v; init got %v", again, err)
+		}
+	}
+}
