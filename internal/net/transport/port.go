@@ -43,6 +43,8 @@ type port struct {
 	leads    leadsCache
 	wake     wake.Signal
 
+	lookupTurn chan struct{} // Full while a lookup is answered at once. A mutex would let its last holder pass those that wait.
+
 	mu      sync.Mutex
 	ledger  *admission.Ledger[[]Call] // Each of its slices has one call, as a Handler takes it.
 	ticking bool
@@ -56,7 +58,8 @@ func newPort(room Room) *port {
 	if room.Refused == nil {
 		room.Refused = func(wire.Shortage) {}
 	}
-	return &port{Room: room, started: time.Now(), wake: wake.NewSignal(), ledger: admission.NewLedger[[]Call](cmp.Or(room.LargeBytes, 64<<20))}
+	ledger := admission.NewLedger[[]Call](cmp.Or(room.LargeBytes, 64<<20))
+	return &port{Room: room, started: time.Now(), wake: wake.NewSignal(), lookupTurn: make(chan struct{}, 1), ledger: ledger}
 }
 
 // now is far cheaper than clock.Now, which is a system call. It is never zero.
