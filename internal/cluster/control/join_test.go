@@ -120,7 +120,8 @@ func TestInitWaitsForAPeerThatIsSlowToDialAgain(t *testing.T) {
 	for _, again := range []bool{true, false} {
 		looks, first := 0, clock.Now().Add(-remindTime/2)
 		a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), SoughtAt: func() clock.Time {
-			if looks++; !again {
+			looks++
+			if !again {
 				return first
 			} else if looks < 5 {
 				return clock.Now().Add(-remindTime / 2)
