@@ -42,6 +42,10 @@ type Options struct {
 	// AnswerWithin is how long a range with a majority may be silent. It is the
 	// promised 5 s unless set, which only a machine too busy to keep time needs.
 	AnswerWithin time.Duration
+
+	// MayOverload is for such a machine too, in a run without a finale. Balancing waits in an overload. So if that
+	// is all that keeps the cluster from healing, the load stops, and it must then get even.
+	MayOverload bool
 }
 
 func (o *Options) hasFinale() bool { return len(o.Faults) == 0 }

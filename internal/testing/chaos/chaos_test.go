@@ -16,7 +16,7 @@ func TestAShortRunKeepsEveryPromise(t *testing.T) {
 		Seed: 1, For: 10 * time.Second, Faults: []string{"kill-all", "wiped-disk", "partition"},
 		Binary: localtest.LabBinary(t), Log: &story,
 		// Other packages' tests share the machine, so speed is not judged here.
-		AnswerWithin: time.Minute,
+		AnswerWithin: time.Minute, MayOverload: true,
 	})
 	if err != nil || len(result.Violations) > 0 {
 		t.Fatalf("%s\n%v\nerror: %v; evidence: %s", &story, result, err, result.Evidence)

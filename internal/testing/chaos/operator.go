@@ -169,15 +169,23 @@ func (r *run) heal(ctx context.Context) error {
 	r.note("no more faults")
 	var why, failure error
 	began := r.now()
-	ok, err := r.await(ctx, healTime, func() bool {
+	healed := func() bool {
 		failure, why = r.advanceDrains(ctx), r.unhealed(ctx)
 		return why == nil || failure != nil
-	})
+	}
+	ok, err := r.await(ctx, healTime, healed)
+	if err == nil && !ok && r.opts.MayOverload && errors.Is(why, errOverloaded) {
+		r.note("%v, so the load stops", why)
+		r.load.stop()
+		ok, err = r.await(ctx, healTime, healed)
+	}
 	if err == nil && !ok {
 		r.violate(Heals, began, "%v", why)
 	}
 	return errors.Join(err, failure)
 }
+
+var errOverloaded = errors.New("every range is whole, but the cluster is overloaded")
 
 // unhealed says what is still wrong. It does not take the planner's word alone.
 func (r *run) unhealed(ctx context.Context) error {
@@ -192,7 +200,9 @@ func (r *run) unhealed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !status.Settled() || !status.Even || status.Moves.Running > 0 {
+	if status.Settled() && !status.Even && status.Overloaded {
+		return fmt.Errorf("%w; %s", errOverloaded, status.Uneven)
+	} else if !status.Settled() || !status.Even || status.Moves.Running > 0 {
 		return fmt.Errorf("%d ranges unavailable, %d short of voters, %d moves running; %s",
 			status.Unavailable, status.UnderReplicated, status.Moves.Running, status.Uneven)
 	}
