@@ -115,7 +115,9 @@ func TestABackupIsOneInstant(t *testing.T) {
 	out := disturbed(s3URL+"-moved", func(*localcluster.Node) {
 		c.run("set", "move-rate", "auto")
 		c.run("split", groupKey(1, 50), groupKey(2, 50), groupKey(4, 50))
+		c.pauseMoves() // The planner may be moving that range.
 		c.moveLeader(groupKey(2, 50))
+		c.run("moves", "resume")
 	})
 	if strings.Contains(out, "starting again") {
 		t.Errorf("splits and a move have started the backup again: %s", out)

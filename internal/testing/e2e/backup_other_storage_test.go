@@ -24,7 +24,7 @@ func TestABackupThatSucceedsHasItsManifestInTheSharedStorage(t *testing.T) {
 		return nil
 	}})
 	c.fill(10, 10)
-	c.run("moves", "pause") // As operating.md says to do before nodes are added.
+	c.pauseMoves() // As operating.md says to do before nodes are added.
 	_, err := c.Add(testContext(t), 1)
 	check(t, err)
 	reader := c.another(usingS3(shared, localcluster.Options{Nodes: 1}))

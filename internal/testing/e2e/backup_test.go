@@ -202,7 +202,7 @@ func TestBackupUnderLoadAndFaults(t *testing.T) {
 	}
 	c.run("del", groupKey(1, 1))
 	delete(want, groupKey(1, 1))
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.run("set", "move-rate", "100KB") // So the backup would take a minute.
 	rangesBefore := len(c.ranges())
 

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -126,6 +128,34 @@ func (c cluster) ranges(args ...string) (list []api.Range) {
 func (c cluster) wait(args ...string) {
 	c.t.Helper()
 	c.run(append([]string{"wait", "--timeout", (hangTimeout - 5*time.Second).String()}, args...)...)
+}
+
+// pauseMoves also waits for the moves that have begun, so that replicas are where the test then finds them.
+func (c cluster) pauseMoves() {
+	c.t.Helper()
+	c.run("moves", "pause")
+	eventually(c.t, func() error {
+		if s := c.status(); s.Moves.Running > 0 || s.Planner == 0 {
+			return fmt.Errorf("%d moves are running, and the planner is %v", s.Moves.Running, s.Planner)
+		}
+		return nil
+	})
+}
+
+// freeze pauses n, if it runs, and waits until its files can change no more. A thread first ends its system call.
+func freeze(t *testing.T, n *localcluster.Node) {
+	t.Helper()
+	n.Pause()
+	eventually(t, func() error {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", n.PID()))
+		for _, path := range threads {
+			if stat, err := os.ReadFile(path); err == nil && !bytes.Contains(stat, []byte(") T ")) {
+				return fmt.Errorf("a thread of %v has not stopped: %s", n, stat)
+			}
+		}
+		return nil
+	})
+	time.Sleep(20 * time.Millisecond) // Only Linux has those files.
 }
 
 // sound waits for the cluster to heal, and compares all replicas.

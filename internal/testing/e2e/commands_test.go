@@ -63,7 +63,7 @@ func TestOperatorCommands(t *testing.T) {
 	c.refuses("colour", "set", "colour", "blue")
 
 	c.wait("--even")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.prints("paused", "moves")
 	r := c.ranges()[0]
 	holds := func(n *localcluster.Node) bool {
@@ -75,7 +75,7 @@ func TestOperatorCommands(t *testing.T) {
 	if holds(from) || !holds(to) {
 		t.Errorf("after the move: %+v", c.ranges())
 	}
-	c.prints("move-done", "events", "--range", r.ID.String())
+	awaitOutput(t, to, "move-done", "events", "--range", r.ID.String()) // It comes with the leader's next report.
 	if _, err := c.Run(testContext(t), "moves", "cancel", r.ID.String()); err == nil {
 		t.Error("cancelled a move that had ended")
 	}
@@ -184,7 +184,7 @@ func TestUpFindsItsDataAgain(t *testing.T) {
 func TestNodesAreNamedByIDOrAddress(t *testing.T) {
 	c := start(t, localcluster.Options{Nodes: 5})
 	c.wait("--even")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	nodes, r := c.status().Nodes, c.ranges()[0]
 	from := nodes[slices.IndexFunc(nodes, func(n api.Node) bool { return n.ID == r.Leader })]
 	to := nodes[slices.IndexFunc(nodes, func(n api.Node) bool {

@@ -50,7 +50,7 @@ func TestASplitPassesOverTwoNodesThatAreCutOffTogether(t *testing.T) {
 	needsCores(t, 2)
 	c := startFaulty(t, 3)
 	c.wait()
-	c.run("moves", "pause")
+	c.pauseMoves()
 	pair, err := c.Add(testContext(t), 2)
 	check(t, err)
 	c.wait()

@@ -17,7 +17,7 @@ func TestADrainingNodeThatRetiresItsStoreStaysEmpty(t *testing.T) {
 	c.fill(10, 10)
 	n := c.Node(3)
 	id := n.ID()
-	c.run("moves", "pause") // So that the drain is still under way when the damage is found.
+	c.pauseMoves() // So that the drain is still under way when the damage is found.
 	c.run("drain", n.Listen)
 	drain := c.inBackground("drain", id.String(), "--wait")
 

@@ -11,7 +11,7 @@ import (
 func TestADrainOfAnEmptyNodeThatLeavesTooFewIsRefused(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{})
-	c.run("moves", "pause")
+	c.pauseMoves()
 	added, err := c.Add(testContext(t), 1)
 	check(t, err)
 	eventually(t, func() error {

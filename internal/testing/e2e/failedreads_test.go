@@ -17,7 +17,7 @@ import (
 // its followers have sound copies.
 func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 	c := startFaulty(t, 4)
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.putRandom(64, 16<<10)
 	for _, n := range c.Nodes() { // This leaves the values on disk, and in no cache.
 		check(t, n.Restart(testContext(t)))

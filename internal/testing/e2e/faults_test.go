@@ -132,7 +132,7 @@ func TestUserRangesOutliveTheSystemRange(t *testing.T) {
 	}
 	c.run(split...)
 	c.wait("--even")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	list, system := c.ranges(), c.status().SystemRange.Replicas[:2]
 	down := []*localcluster.Node{c.ByID(system[0].Node), c.ByID(system[1].Node)}
 	for _, n := range down {

@@ -29,7 +29,7 @@ type forgetful struct {
 
 func startForgetful(t *testing.T, opts localcluster.Options) forgetful {
 	cl := start(t, opts)
-	cl.run("moves", "pause")
+	cl.pauseMoves()
 	cl.run("put", "k", "old")
 	cl.sound()
 	a := cl.leaderOf("k")
@@ -54,8 +54,7 @@ func (f forgetful) shell(name string, args ...string) string {
 // copyB takes a copy of B's directory with cp -a, while B is paused if it runs. Its machine reboots before that is put back.
 func (f forgetful) copyB() (restore func()) {
 	backup := filepath.Join(f.t.TempDir(), "copy")
-	f.b.Pause()
-	time.Sleep(20 * time.Millisecond) // For the signal, and a write that is under way.
+	freeze(f.t, f.b)
 	f.shell("cp", "-a", f.b.Dir, backup)
 	f.b.Resume()
 	return func() {
@@ -168,8 +167,7 @@ func TestForgetfulVoterRestoredInPlace(t *testing.T) {
 			f := startForgetful(t, localcluster.Options{})
 			f.c.Kill()
 			backup := t.TempDir()
-			f.b.Pause()
-			time.Sleep(20 * time.Millisecond)
+			freeze(f.t, f.b)
 			f.shell("cp", "-a", f.b.Dir+"/.", backup)
 			f.b.Resume()
 			time.Sleep(time.Second) // rsync compares times to the second.
@@ -306,8 +304,7 @@ func TestForgetfulVoterIsALiveClone(t *testing.T) {
 		return os.Rename(filepath.Join(filepath.Dir(n.Dir), "clone"), n.Dir)
 	}})
 	f.c.Kill()
-	f.b.Pause()
-	time.Sleep(20 * time.Millisecond)
+	freeze(f.t, f.b)
 	f.shell("cp", "-a", f.b.Dir, filepath.Join(f.Dir(), "clone"))
 	f.b.Resume()
 	f.put("k", "new")
@@ -448,7 +445,7 @@ func TestForgetfulVoterFromABlockSnapshot(t *testing.T) {
 	f := startForgetful(t, localcluster.Options{})
 	disk := f.moveBToLoopDisk()
 	f.c.Kill()
-	f.b.Pause()
+	freeze(t, f.b)
 	time.Sleep(50 * time.Millisecond)
 	f.shell("cp", "--sparse=always", disk.image, disk.image+".copy")
 	f.b.Resume()
@@ -470,8 +467,7 @@ func TestForgetfulVoterBesideItsToken(t *testing.T) {
 	id := f.b.ID()
 	f.c.Kill()
 	backup := t.TempDir()
-	f.b.Pause()
-	time.Sleep(20 * time.Millisecond)
+	freeze(f.t, f.b)
 	f.shell("cp", "-a", f.b.Dir+"/store/log/.", backup)
 	f.b.Resume()
 	f.put("k", "new")

@@ -43,13 +43,13 @@ func realRedis(t *testing.T, password string) *redis.Client {
 	if _, err := exec.LookPath("redis-server"); err != nil {
 		t.Skip("redis-server is not installed")
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	addr, release, err := localcluster.ReserveAddr()
 	check(t, err)
-	_, port, _ := net.SplitHostPort(free.Addr().String())
-	free.Close()
+	t.Cleanup(release)
+	_, port, _ := net.SplitHostPort(addr)
 	server := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir(), "--requirepass", password)
 	check(t, server.Start())
-	db := redis.NewClient(&redis.Options{Addr: free.Addr().String(), Password: password, ReadTimeout: hangTimeout})
+	db := redis.NewClient(&redis.Options{Addr: addr, Password: password, ReadTimeout: hangTimeout})
 	t.Cleanup(func() {
 		db.Close()
 		_ = server.Wait() // It reports the kill.

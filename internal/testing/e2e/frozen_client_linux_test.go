@@ -35,7 +35,12 @@ func TestAWriteOfAFrozenClientAppliesOnce(t *testing.T) {
 
 	cable.losesAnswers.Store(true)
 	fmt.Fprintln(stdin)
-	time.Sleep(100 * time.Millisecond)
+	eventually(t, func() error { // The Redis port is not behind the cable.
+		if got := askRedis(t, c.Node(0), "GET counter"); got != "1" {
+			return fmt.Errorf("the first attempt has not applied: the counter is %s", got)
+		}
+		return nil
+	})
 	check(t, program.Process.Signal(syscall.SIGSTOP))
 	cable.breakAll()
 	if got := strings.TrimSpace(c.run("get", "counter")); got != "1" {

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 // A leader is cut off from its peers while its clock stands still, or nearly. Another takes a write.
@@ -56,17 +57,37 @@ func TestALeaderWhoseClockLosesTimeGivesNoStaleRead(t *testing.T) {
 // Here the leader is cut off only from its followers, and the peer that it asks for the time goes on answering.
 func TestAFrozenLeaderThatReachesItsTimekeeperGivesNoStaleRead(t *testing.T) {
 	needsCores(t, 2)
-	c := startFaulty(t, 3)
+	old, follower, err := freezeBesideTimekeeper(t)
+	for tries := 1; err != nil && tries < 5; tries++ { // Nothing has been written that a read could miss.
+		t.Log(err)
+		old, follower, err = freezeBesideTimekeeper(t)
+	}
+	check(t, err)
+	eventually(t, func() error {
+		if reply := askRedis(t, follower, "SET k new"); reply != "+OK" {
+			return fmt.Errorf("SET got %q", reply)
+		}
+		return nil
+	})
+	if askRedis(t, old, "GET k") == "old" {
+		t.Error("the leader's own Redis port reads the old value")
+	}
+}
+
+// freezeBesideTimekeeper sets that up in a new cluster. It returns an error if the leader or its timekeeper has changed on the way.
+func freezeBesideTimekeeper(t *testing.T) (old, follower *localcluster.Node, err error) {
+	c := new(faultyCluster)
+	c.cluster = cluster{localtest.Start(t, c.options(t, 3)), t}
 	c.wait("--even")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.run("put", "k", "old")
-	old := c.leaderOf("k")
+	old = c.leaderOf("k")
 	awaitTimekeeper(t, c.cluster, old, "old")
 
 	// Steady reads keep the timekeeper, while both followers move to other nodes.
 	reader, err := net.Dial("tcp", old.RESP)
 	check(t, err)
-	defer reader.Close()
+	t.Cleanup(func() { reader.Close() })
 	go func() {
 		for clock.Sleep(t.Context(), 50*time.Millisecond) {
 			fmt.Fprint(reader, "GET k\r\n")
@@ -80,23 +101,14 @@ func TestAFrozenLeaderThatReachesItsTimekeeperGivesNoStaleRead(t *testing.T) {
 	}
 
 	c.proxies[old.Index].SlowClock(1)
-	defer c.proxies[old.Index].SlowClock(0)
 	for _, n := range followers {
 		c.apart.Store(n.Listen, true)
 	}
-	defer c.apart.Clear()
 	if reply := askRedis(t, old, "GET k"); reply != "old" {
-		t.Skipf("the leader or its timekeeper changed on the way: without the followers, GET got %q", reply)
+		c.Kill()
+		return nil, nil, fmt.Errorf("without the followers, GET got %q", reply)
 	}
-	eventually(t, func() error {
-		if reply := askRedis(t, followers[0], "SET k new"); reply != "+OK" {
-			return fmt.Errorf("SET got %q", reply)
-		}
-		return nil
-	})
-	if askRedis(t, old, "GET k") == "old" {
-		t.Error("the leader's own Redis port reads the old value")
-	}
+	return old, followers[0], nil
 }
 
 func TestOnlyReadsThatNobodyVouchesForAreConfirmed(t *testing.T) {

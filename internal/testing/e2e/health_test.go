@@ -231,7 +231,7 @@ func TestANodeThatCanServeStaysReady(t *testing.T) {
 	})
 	t.Run("no replicas, no planner and no majority", func(t *testing.T) {
 		c := start(t, localcluster.Options{})
-		c.run("moves", "pause")
+		c.pauseMoves()
 		added, err := c.Add(testContext(t), 1)
 		check(t, err)
 		c.run("set", "dead-after", "1h") // Every node then has the new node list.

@@ -19,7 +19,7 @@ import (
 func TestKeptFilesStayWhileARangeThatMayBeInThemIsDown(t *testing.T) {
 	needsCores(t, 2)
 	c := startFaulty(t, 3)
-	c.run("moves", "pause")
+	c.pauseMoves()
 	added, err := c.Add(testContext(t), 3)
 	check(t, err)
 	away, lost, last := added[0], added[1], added[2]

@@ -3,10 +3,13 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -45,6 +48,7 @@ func TestTheNumberOfRangesFollowsTheLiveData(t *testing.T) {
 	defer reading.Wait()
 	defer stop()
 	reader := c.dial(c.Nodes()...)
+	var rounds atomic.Int64
 	reading.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			for key, want := range lasting {
@@ -53,6 +57,7 @@ func TestTheNumberOfRangesFollowsTheLiveData(t *testing.T) {
 					return
 				}
 			}
+			rounds.Add(1)
 		}
 	})
 	time.Sleep(time.Minute)
@@ -62,9 +67,16 @@ func TestTheNumberOfRangesFollowsTheLiveData(t *testing.T) {
 	url := "file://" + t.TempDir()
 	c.run("backup", "--to", url)
 	eventually(t, func() error {
-		list := c.ranges()
+		// The listed rates will not do: a leader reports only a change of a quarter.
+		before, began := rounds.Load(), time.Now()
+		time.Sleep(time.Second)
+		perKey, list := float64(rounds.Load()-before)/time.Since(began).Seconds(), c.ranges()
+		reads := make([]float64, len(list))
+		for key := range lasting {
+			reads[slices.IndexFunc(list, func(r api.Range) bool { return key < string(r.End) || r.End == "" })] += perKey
+		}
 		for i, right := range list[1:] {
-			if right.Start != "z" && max(list[i].ReadsPerS, right.ReadsPerS) < 625 {
+			if right.Start != "z" && max(reads[i], reads[i+1]) < 625 {
 				return fmt.Errorf("neither %+v nor %+v is too busy to merge", list[i], right)
 			}
 		}

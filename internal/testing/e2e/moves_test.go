@@ -117,7 +117,7 @@ func TestANearlyFullNodeCatchesUp(t *testing.T) {
 func TestRepairFindsTheOnlyDiskThatTheRangeFits(t *testing.T) {
 	c := start(t, localcluster.Options{Peak: 6, Prepare: smallDisks(t, 3, 4, 5)})
 	c.wait()
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.run("set", "dead-after", "3s")
 	c.putRandom(40, 1<<20)
 	added, err := c.Add(testContext(t), 3)
@@ -141,7 +141,7 @@ func TestOneNodeInANewZoneGetsOnlyItsShare(t *testing.T) {
 		split = append(split, key(i))
 	}
 	c.run(split...)
-	c.run("moves", "pause")
+	c.pauseMoves()
 	_, err := c.Add(testContext(t), 1)
 	check(t, err)
 	time.Sleep(2 * time.Second) // Twenty plans.
@@ -180,7 +180,7 @@ func startHotRange(t *testing.T) *hotRange {
 		return nil
 	}})
 	h.wait()
-	h.run("moves", "pause")
+	h.pauseMoves()
 	h.run("set", "split-by-load", "false")
 	h.run("set", "range-size", "1GiB")
 	added, err := h.Add(testContext(t), 1)

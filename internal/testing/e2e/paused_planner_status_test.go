@@ -15,7 +15,7 @@ func TestAPlannerThatWasPausedDoesNotCallASickClusterHealthy(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 5})
 	c.fill(1, 1)
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.wait()
 	planner := c.ByID(c.status().Planner)
 	holders, _ := c.systemNodes(3)

@@ -20,7 +20,7 @@ func TestAReplicaThatAwaitsASnapshotDoesNotSilenceItsRange(t *testing.T) {
 	const parts = 6
 	c := startFaulty(t, 3)
 	c.run("set", "move-rate", "1MB")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	leader := c.leaderOf("a")
 	away, db, value := c.others(leader)[0], c.dial(leader), make([]byte, 1<<20)
 	random := rand.NewChaCha8([32]byte{})

@@ -22,7 +22,7 @@ func TestRecoverPutsNoRangeOnARemovedNode(t *testing.T) {
 		return err
 	})
 	c.wait()
-	c.run("moves", "pause")
+	c.pauseMoves()
 	lost := c.others(removed)
 	added, err := c.Add(testContext(t), 1)
 	check(t, err)

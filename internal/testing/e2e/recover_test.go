@@ -122,13 +122,7 @@ func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
 	s := stock(t, 5, smallValues)
 	s.resume()
 	s.wait()
-	s.run("moves", "pause")
-	eventually(t, func() error {
-		if running := s.status().Moves.Running; running > 0 {
-			return fmt.Errorf("%d moves are running", running)
-		}
-		return nil
-	})
+	s.pauseMoves()
 	lost, ids := s.systemNodes(2)
 	spared := s.spareOneRange("r03", lost)
 	s.doomOneRange("r04", lost)
@@ -447,7 +441,7 @@ func TestRecoverReplaysTheLogAndKeepsTimesToLive(t *testing.T) {
 func TestRecoverWaitsForADiskThatTurnsUp(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 4, TLS: true})
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.run("split", "m")
 	c.run("put", "a", "left")
 	c.run("put", "z", "right")

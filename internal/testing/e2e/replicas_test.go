@@ -19,11 +19,13 @@ func TestFiveReplicasOutliveTwoNodes(t *testing.T) {
 	setReplicas := func(want int) {
 		c.run("set", "replicas", strconv.Itoa(want))
 		c.wait("--even")
+		c.pauseMoves() // The load may have called for a swap since, which adds a replica for a while.
 		for _, r := range c.ranges() {
 			if len(r.Replicas) != want {
 				t.Fatalf("%v has %v, and should have %d replicas", r.ID, r.Replicas, want)
 			}
 		}
+		c.run("moves", "resume")
 		l.advances()
 	}
 	setReplicas(5)

@@ -41,7 +41,7 @@ func holdRestore(t *testing.T) *heldRestore {
 
 	c := source.another(usingS3(server, localcluster.Options{Nodes: 5}))
 	c.wait("--even")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	h := &heldRestore{cluster: c, data: data}
 	h.system, _ = c.systemNodes(3)
 	h.own = append(h.system[:1:1], c.others(h.system...)...)

@@ -36,7 +36,7 @@ func statusOfRestoreWithout(t *testing.T, down int) {
 	})
 	c := source.another(usingS3(server, localcluster.Options{Nodes: 4}))
 	c.wait("--even")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	restore := c.inBackground("restore", "--from", s3URL)
 	restore.await(t, held)
 	restore.kill()
@@ -83,7 +83,7 @@ func TestStatusShowsNoFinishedRestoreWithoutTheSystemRangesNodes(t *testing.T) {
 	c := source.another(usingS3(server, localcluster.Options{Nodes: 4}))
 	c.run("restore", "--from", s3URL)
 	c.wait("--even")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	system, _ := c.systemNodes(3)
 	asked := c.others(system...)[0]
 	eventually(t, func() error {

@@ -80,6 +80,7 @@ func TestAFlippedBitInOneRosterDoesNotSpread(t *testing.T) {
 			t.Errorf("5 s after dead-after was set to 7m, %v has %s, in version %d of the list", n, list.Values["dead-after"], list.Version)
 		}
 	}
+	c.pauseMoves() // Or the planner could move the range first.
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	added, err := c.Add(ctx, 1)

@@ -51,7 +51,7 @@ func TestSecurity(t *testing.T) {
 	s.prints("kept", "get", "k")
 	added, err := s.Add(testContext(t), 1)
 	check(t, err)
-	s.run("moves", "pause")
+	s.pauseMoves()
 	s.run("move", "r2", "--from", s.Node(0).ID().String(), "--to", added[0].ID().String(), "--wait")
 	check(t, s.Node(1).Restart(testContext(t)))
 	s.sound()

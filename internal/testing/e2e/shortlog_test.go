@@ -27,8 +27,7 @@ func TestAFollowerWithAShortenedLogDoesNotCrashAtEveryStart(t *testing.T) {
 			}
 		},
 		"a very recent copy of the disk": func(t *testing.T, n *localcluster.Node) func() {
-			n.Pause()
-			time.Sleep(20 * time.Millisecond)
+			freeze(t, n)
 			defer n.Resume()
 			return backUp(t, n.Dir)
 		},

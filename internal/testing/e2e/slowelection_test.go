@@ -37,7 +37,7 @@ func TestTwoSlowDisksElectALeaderInTime(t *testing.T) {
 			}
 			c.run(split...)
 			c.wait("--even")
-			c.run("moves", "pause")
+			c.pauseMoves()
 			failing := c.Node(0)
 			db := c.dial(c.Nodes()...)
 			for i := range keys {

@@ -157,7 +157,7 @@ func TestStoreACluster(t *testing.T) {
 	c.install(old, c.Nodes()...)
 
 	write(1)
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.run("split", key(40))
 	c.wait()
 	moved, spare := c.ranges("--key", key(40))[0], ranges.NodeID(1+2+3+4)

@@ -13,7 +13,7 @@ func TestLateAnswersMakeFewDials(t *testing.T) {
 	needsCores(t, 2)
 	const nodes, pause = 9, 10 * time.Second
 	c := start(t, localcluster.Options{Nodes: nodes})
-	c.run("moves", "pause")
+	c.pauseMoves()
 	c.wait()
 	paused, _ := c.systemNodes(3)
 	others := c.others(paused...)

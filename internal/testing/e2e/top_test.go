@@ -47,9 +47,12 @@ func TestTopNamesHotKeysAsText(t *testing.T) {
 		}
 		return nil
 	})
-	if text := c.run("top"); !strings.Contains(text, strconv.Quote(hot)) || strings.Contains(text, "\x1b") {
-		t.Errorf("top prints %q", text)
-	} else {
-		t.Log(text)
-	}
+	eventually(t, func() error { // A split by load drops the range's sample of keys.
+		if text := c.run("top"); strings.Contains(text, "\x1b") {
+			t.Fatalf("top prints %q", text)
+		} else if !strings.Contains(text, strconv.Quote(hot)) {
+			return fmt.Errorf("top prints %q", text)
+		}
+		return nil
+	})
 }

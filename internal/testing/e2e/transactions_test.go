@@ -175,7 +175,7 @@ func TestKeysLockedForALostRangeAreShownAndRecovered(t *testing.T) {
 	c := start(t, localcluster.Options{Nodes: 5})
 	c.run("split", "m")
 	c.wait("--even")
-	c.run("moves", "pause")
+	c.pauseMoves()
 	system, _ := c.systemNodes(3)
 	lost := c.others(system...)
 	c.doomOneRange("a", lost)
