@@ -143,7 +143,7 @@ func mostInOneZone(list []api.Range, held map[ranges.NodeID]*holding) (most int)
 }
 
 // zoneLimit returns how many of a range's replicas one zone may hold, by the rule in
-// docs/operating.md: the lowest limit that all ranges meet already, or that the smaller
+// docs/internals/rules.md: the lowest limit that all ranges meet already, or that the smaller
 // zones can bear. Under a limit, the nodes outside the largest zones must hold a replica
 // of every range. That may cost them twice an equal share for a limit of one, and no
 // more than an equal share for a limit of two.
