@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -27,34 +28,36 @@ func TestLargeGetsDoNotMakeAShortScanBulky(t *testing.T) {
 
 // Each may bring back a megabyte. Sent all at once, they would run out of time together, and end as unknown.
 func TestWritesThatReturnOldValuesPayForThem(t *testing.T) {
-	c, r := start(t, 3)
-	mustDo(t, r, increment("k"))
-	proceed := make(chan struct{})
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		go func() {
-			<-proceed
-			call.Reply(wire.Response{Code: wire.No})
-		}()
-		return true
-	})
-	getDel := wire.Request{Op: wire.DeleteIfPresent, Key: []byte("k"), Options: wire.Options{Flags: wire.ReturnOld, Room: wire.MaxKeptValueBytes}}
-	var ended sync.WaitGroup
-	waited := 0
-	for range 100 {
-		ended.Add(1)
-		cmd := alone(getDel, func(wire.Response, error) { ended.Done() })
-		cmd.Options = getDel.Options
-		r.Push(cmd, clock.Now())
-		if chained := cmd.KeyQueue.current.Load(); chained != nil && waitsForCredit(&chained.call) {
-			waited++
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		mustDo(t, r, increment("k"))
+		proceed := make(chan struct{})
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			go func() {
+				<-proceed
+				call.Reply(wire.Response{Code: wire.No})
+			}()
+			return true
+		})
+		getDel := wire.Request{Op: wire.DeleteIfPresent, Key: []byte("k"), Options: wire.Options{Flags: wire.ReturnOld, Room: wire.MaxKeptValueBytes}}
+		var ended sync.WaitGroup
+		waited := 0
+		for range 100 {
+			ended.Add(1)
+			cmd := alone(getDel, func(wire.Response, error) { ended.Done() })
+			cmd.Options = getDel.Options
+			r.Push(cmd, clock.Now())
+			if chained := cmd.KeyQueue.current.Load(); chained != nil && waitsForCredit(&chained.call) {
+				waited++
+			}
 		}
-	}
-	if waited == 0 {
-		t.Error("all were sent before any had been answered")
-	}
-	close(proceed)
-	ended.Wait()
-	if bytes := r.oldValueBytes(&getDel); bytes >= bulkBytes {
-		t.Errorf("after a hundred short answers, one of %d bytes is expected", bytes)
-	}
+		if waited == 0 {
+			t.Error("all were sent before any had been answered")
+		}
+		close(proceed)
+		ended.Wait()
+		if bytes := r.oldValueBytes(&getDel); bytes >= bulkBytes {
+			t.Errorf("after a hundred short answers, one of %d bytes is expected", bytes)
+		}
+	})
 }

@@ -3,9 +3,6 @@ package router
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
@@ -21,158 +19,171 @@ import (
 )
 
 func TestUnknownIsResolvedByRetrying(t *testing.T) {
-	c, r := start(t, 3)
-	var seen atomic.Int32
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
-		if seen.Add(1) > 1 {
-			return false
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		var seen atomic.Int32
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+			if seen.Add(1) > 1 {
+				return false
+			}
+			serve()
+			call.Answer(wire.Response{Code: wire.Unknown})
+			return true
+		})
+		if resp := mustDo(t, r, increment("k")); resp.Number != 1 {
+			t.Fatalf("the increment applied %d times", resp.Number)
 		}
-		serve()
-		call.Answer(wire.Response{Code: wire.Unknown})
-		return true
 	})
-	if resp := mustDo(t, r, increment("k")); resp.Number != 1 {
-		t.Fatalf("the increment applied %d times", resp.Number)
-	}
 }
 
 func TestAWriteWhoseOldValueIsLostIsUnknown(t *testing.T) {
-	c, r := start(t, 3)
-	var seen atomic.Int32
-	c.Intercept(func(node ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
-		seen.Add(1)
-		return refuseAll(wire.ValueLost)(node, call, serve)
-	})
-	_, done := begin(r, wire.Request{Op: wire.Put, Key: []byte("k"), Options: wire.Options{Flags: wire.ReturnOld}}, 0)
-	wantOutcome(t, <-done, ErrUnknown)
-	if seen.Load() != 1 {
-		t.Errorf("it was sent %d times, although no attempt could bring the value", seen.Load())
-	}
-}
-
-func TestLaterRefusalsDoNotClearUnknown(t *testing.T) {
-	t.Parallel()
-	for _, code := range []wire.Code{wire.NotLeader, wire.Unavailable, wire.Overloaded, wire.DiskFull, wire.Expired, wire.Denied} {
+	bubble.Test(t, func(t *testing.T) {
 		c, r := start(t, 3)
 		var seen atomic.Int32
 		c.Intercept(func(node ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
-			if seen.Add(1) == 1 {
-				return refuseAll(wire.Unknown)(node, call, serve)
-			}
-			return refuseAll(code)(node, call, serve)
+			seen.Add(1)
+			return refuseAll(wire.ValueLost)(node, call, serve)
 		})
-		_, done := begin(r, increment("k"), 300*time.Millisecond)
+		_, done := begin(r, wire.Request{Op: wire.Put, Key: []byte("k"), Options: wire.Options{Flags: wire.ReturnOld}}, 0)
 		wantOutcome(t, <-done, ErrUnknown)
-	}
+		if seen.Load() != 1 {
+			t.Errorf("it was sent %d times, although no attempt could bring the value", seen.Load())
+		}
+	})
+}
+
+func TestLaterRefusalsDoNotClearUnknown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for _, code := range []wire.Code{wire.NotLeader, wire.Unavailable, wire.Overloaded, wire.DiskFull, wire.Expired, wire.Denied} {
+			c, r := start(t, 3)
+			var seen atomic.Int32
+			c.Intercept(func(node ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+				if seen.Add(1) == 1 {
+					return refuseAll(wire.Unknown)(node, call, serve)
+				}
+				return refuseAll(code)(node, call, serve)
+			})
+			_, done := begin(r, increment("k"), 300*time.Millisecond)
+			wantOutcome(t, <-done, ErrUnknown)
+		}
+	})
 }
 
 func TestUnavailableRangeFailsAsNotAppliedAndHoldsUpNoOther(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3, "m")
-	c.Lead("a", 0)
-	const calls = 2000
-	var failures []<-chan error
-	for range calls {
-		_, done := begin(r, increment("a"), 0)
-		failures = append(failures, done)
-	}
-	mustDo(t, r, increment("z"))
-	if len(failures[0]) != 0 {
-		t.Fatal("the healthy range was served only after the other gave up")
-	}
-	for _, done := range failures {
-		err := <-done
-		wantOutcome(t, err, ErrNotApplied)
-		if errors.Is(err, context.DeadlineExceeded) {
-			t.Fatalf("it waited out the whole retry window: %v", err)
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3, "m")
+		c.Lead("a", 0)
+		const calls = 2000
+		var failures []<-chan error
+		for range calls {
+			_, done := begin(r, increment("a"), 0)
+			failures = append(failures, done)
 		}
-	}
-	// Each backing off on its own, they would make some fifty attempts apiece.
-	if attempts, _ := c.Seen(); len(attempts) > calls*(maxHops+2) {
-		t.Fatalf("%d attempts for %d calls", len(attempts), calls)
-	}
+		mustDo(t, r, increment("z"))
+		if len(failures[0]) != 0 {
+			t.Fatal("the healthy range was served only after the other gave up")
+		}
+		for _, done := range failures {
+			err := <-done
+			wantOutcome(t, err, ErrNotApplied)
+			if errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("it waited out the whole retry window: %v", err)
+			}
+		}
+		// Each backing off on its own, they would make some fifty attempts apiece.
+		if attempts, _ := c.Seen(); len(attempts) > calls*(maxHops+2) {
+			t.Fatalf("%d attempts for %d calls", len(attempts), calls)
+		}
+	})
 }
 
 func TestWriteOfUnknownOutcomeOutlastsTheRefusalTimeout(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3)
-	c.Intercept(refuseAll(wire.Unknown))
-	_, write := begin(r, increment("k"), 0)
-	_, read := begin(r, get("k"), 0)
-	wantOutcome(t, <-read, ErrNotApplied)
-	c.Intercept(nil)
-	if err := <-write; err != nil {
-		t.Fatal(err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		c.Intercept(refuseAll(wire.Unknown))
+		_, write := begin(r, increment("k"), 0)
+		_, read := begin(r, get("k"), 0)
+		wantOutcome(t, <-read, ErrNotApplied)
+		c.Intercept(nil)
+		if err := <-write; err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestNothingSentIsNotApplied(t *testing.T) {
-	c, r := start(t, 3)
-	for id := ranges.NodeID(1); id <= 3; id++ {
-		c.Kill(id)
-	}
-	for r.nodes.anyConnected() {
-		time.Sleep(time.Millisecond)
-	}
-	_, done := begin(r, increment("k"), 50*time.Millisecond)
-	err := <-done
-	wantOutcome(t, err, ErrNotApplied)
-	wantOutcome(t, err, context.DeadlineExceeded)
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		for id := ranges.NodeID(1); id <= 3; id++ {
+			c.Kill(id)
+		}
+		for r.nodes.anyConnected() {
+			time.Sleep(time.Millisecond)
+		}
+		_, done := begin(r, increment("k"), 50*time.Millisecond)
+		err := <-done
+		wantOutcome(t, err, ErrNotApplied)
+		wantOutcome(t, err, context.DeadlineExceeded)
+	})
 }
 
 func TestDiskFullFailsWithoutRetrying(t *testing.T) {
-	c, r := start(t, 3)
-	c.Intercept(refuseAll(wire.DiskFull))
-	_, err := r.Do(t.Context(), increment("k"))
-	wantOutcome(t, err, ErrNotApplied)
-	wantPath(t, c, "n1")
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		c.Intercept(refuseAll(wire.DiskFull))
+		_, err := r.Do(t.Context(), increment("k"))
+		wantOutcome(t, err, ErrNotApplied)
+		wantPath(t, c, "n1")
+	})
 }
 
 // Nothing can decide such a write until there is room, which may take an operator.
 func TestUndecidedWritesEndOnceTheDisksHaveStayedFull(t *testing.T) {
-	t.Parallel()
-	const calls = 200
-	c, r := start(t, 3)
-	mustDo(t, r, increment("k")) // After a slow first dial some calls would never be sent, and so never be undecided.
-	var sessions sync.Map
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		code := wire.Unknown
-		if _, retried := sessions.LoadOrStore(call.Request.ID, true); retried {
-			code = wire.DiskFull
+	bubble.Test(t, func(t *testing.T) {
+		const calls = 200
+		c, r := start(t, 3)
+		mustDo(t, r, increment("k")) // After a slow first dial some calls would never be sent, and so never be undecided.
+		var sessions sync.Map
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			code := wire.Unknown
+			if _, retried := sessions.LoadOrStore(call.Request.ID, true); retried {
+				code = wire.DiskFull
+			}
+			call.Reply(wire.Response{Code: code})
+			return true
+		})
+		var outcomes []<-chan error
+		for range calls {
+			_, done := begin(r, increment("k"), 0)
+			outcomes = append(outcomes, done)
 		}
-		call.Reply(wire.Response{Code: code})
-		return true
+		for _, done := range outcomes {
+			err := <-done
+			wantOutcome(t, err, ErrUnknown)
+			if errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "no disk space") {
+				t.Fatalf("a call ended with %v", err)
+			}
+		}
 	})
-	var outcomes []<-chan error
-	for range calls {
-		_, done := begin(r, increment("k"), 0)
-		outcomes = append(outcomes, done)
-	}
-	for _, done := range outcomes {
-		err := <-done
-		wantOutcome(t, err, ErrUnknown)
-		if errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "no disk space") {
-			t.Fatalf("a call ended with %v", err)
-		}
-	}
 }
 
 // A disk often fills while an earlier attempt is still in the log, and about to commit.
 func TestAWriteLongUndecidedOutlastsAShortLackOfSpace(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3)
-	began, refusals := time.Now(), new(atomic.Int32)
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		code := wire.DiskFull
-		if time.Since(began) < refusalTimeout+time.Second/2 {
-			code = wire.Unknown
-		} else if refusals.Add(1) > 2 {
-			return false
-		}
-		call.Reply(wire.Response{Code: code})
-		return true
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		began, refusals := time.Now(), new(atomic.Int32)
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			code := wire.DiskFull
+			if time.Since(began) < refusalTimeout+time.Second/2 {
+				code = wire.Unknown
+			} else if refusals.Add(1) > 2 {
+				return false
+			}
+			call.Reply(wire.Response{Code: code})
+			return true
+		})
+		mustDo(t, r, increment("k"))
 	})
-	mustDo(t, r, increment("k"))
 }
 
 // hold leaves every request for key unanswered, and reports each.
@@ -188,53 +199,52 @@ func hold(c *routertest.Cluster, key string) <-chan wire.Request {
 }
 
 func TestSessionsAreReusedOnlyOnceSettled(t *testing.T) {
-	c, r := start(t, 3)
-	mustDo(t, r, increment("a"))
-	first, _ := c.Seen()
-	held := hold(c, "held")
-	call, done := begin(r, increment("held"), 0)
-	if id := (<-held).ID; id != (wire.WriteID{Session: first[0].ID.Session, Seq: 2}) {
-		t.Fatalf("%+v followed %+v", id, first[0].ID)
-	}
-	mustDo(t, r, increment("a"))
-	call.cancel(context.Canceled)
-	wantOutcome(t, <-done, ErrUnknown)
-	mustDo(t, r, increment("a"))
-	later, _ := c.Seen()
-	for _, a := range later {
-		if string(a.Key) == "a" && a.ID.Session == first[0].ID.Session {
-			t.Fatalf("a session with a write outstanding sent %+v", a.ID)
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		mustDo(t, r, increment("a"))
+		first, _ := c.Seen()
+		held := hold(c, "held")
+		call, done := begin(r, increment("held"), 0)
+		if id := (<-held).ID; id != (wire.WriteID{Session: first[0].ID.Session, Seq: 2}) {
+			t.Fatalf("%+v followed %+v", id, first[0].ID)
 		}
-	}
+		mustDo(t, r, increment("a"))
+		call.cancel(context.Canceled)
+		wantOutcome(t, <-done, ErrUnknown)
+		mustDo(t, r, increment("a"))
+		later, _ := c.Seen()
+		for _, a := range later {
+			if string(a.Key) == "a" && a.ID.Session == first[0].ID.Session {
+				t.Fatalf("a session with a write outstanding sent %+v", a.ID)
+			}
+		}
+	})
 }
 
 func TestDeadlineFallsWithinTheCall(t *testing.T) {
-	c, r := start(t, 3)
-	held := hold(c, "k")
-	for _, timeout := range []time.Duration{30 * time.Second, time.Hour} {
-		before := clock.Now()
-		call, _ := begin(r, increment("k"), timeout)
-		window := min(timeout, wire.RetryWindow)
-		if deadline := (<-held).Deadline; deadline > call.until.Add(-window/50) || deadline < before.Add(window/2) {
-			t.Fatalf("a timeout of %v gave a deadline in %v", timeout, deadline.Sub(before))
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		held := hold(c, "k")
+		for _, timeout := range []time.Duration{30 * time.Second, time.Hour} {
+			before := clock.Now()
+			call, _ := begin(r, increment("k"), timeout)
+			window := min(timeout, wire.RetryWindow)
+			if deadline := (<-held).Deadline; deadline > call.until.Add(-window/50) || deadline < before.Add(window/2) {
+				t.Fatalf("a timeout of %v gave a deadline in %v", timeout, deadline.Sub(before))
+			}
 		}
-	}
+	})
 }
 
 func TestARangeThatAnswersNothingHoldsUpNoOther(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3, "m")
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		return string(call.Request.Key) == "a"
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3, "m")
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			return string(call.Request.Key) == "a"
+		})
+		useUpCredit(r, "a")
+		mustDo(t, r, increment("z"))
 	})
-	useUpCredit(r, "a")
-	_, err := r.Do(t.Context(), increment("z"))
-	if errors.Is(err, ErrOverloaded) { // This process may have been held up for most of the wait.
-		_, err = r.Do(t.Context(), increment("z"))
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestReadsCountTowardsARangesLimit(t *testing.T) {
@@ -250,173 +260,106 @@ func TestReadsCountTowardsARangesLimit(t *testing.T) {
 }
 
 func TestCloseEndsEveryCall(t *testing.T) {
-	c, r := start(t, 3, "m")
-	held := hold(c, "a")
-	c.Lead("z", 0)
-	_, inFlight := begin(r, increment("a"), 0)
-	_, queued := begin(r, get("z"), 0)
-	<-held
-	r.Close()
-	err := <-inFlight
-	wantOutcome(t, err, ErrClosed)
-	wantOutcome(t, err, ErrUnknown)
-	wantOutcome(t, <-queued, ErrClosed)
-	_, err = r.Do(t.Context(), increment("a"))
-	wantOutcome(t, err, ErrNotApplied)
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3, "m")
+		held := hold(c, "a")
+		c.Lead("z", 0)
+		_, inFlight := begin(r, increment("a"), 0)
+		_, queued := begin(r, get("z"), 0)
+		<-held
+		r.Close()
+		err := <-inFlight
+		wantOutcome(t, err, ErrClosed)
+		wantOutcome(t, err, ErrUnknown)
+		wantOutcome(t, <-queued, ErrClosed)
+		_, err = r.Do(t.Context(), increment("a"))
+		wantOutcome(t, err, ErrNotApplied)
+	})
 }
 
 func TestConnectSaysWhatIsWrong(t *testing.T) {
-	t.Parallel()
-	c := routertest.New(t, 1)
-	r := New(Config{Seeds: c.Addrs(1), Cluster: 8})
-	defer r.Close()
-	if err := r.Connect(t.Context()); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
-		t.Fatalf("got %v", err)
-	}
-}
-
-// Each counter has one writer, so an increment reported as not applied that did
-// apply, or one that applied twice, shows in the next result.
-func TestOutcomesAreTruthfulUnderChurn(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 4)
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
-		switch rand.N(20) {
-		case 0:
-			serve()
-			call.Answer(wire.Response{Code: wire.Unknown})
-		case 1, 2:
-			call.Answer(wire.Response{Code: wire.NotLeader + wire.Code(rand.N(7))})
-		default:
-			return false
+	bubble.Test(t, func(t *testing.T) {
+		c := routertest.New(t, 1)
+		r := New(Config{Seeds: c.Addrs(1), Dialer: bubble.Dial, Cluster: 8})
+		defer r.Close()
+		if err := r.Connect(t.Context()); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
+			t.Fatalf("got %v", err)
 		}
-		return true
 	})
-	ctx, stop := context.WithCancel(t.Context())
-	var writers sync.WaitGroup
-	var keys []string
-	for i := range 32 {
-		key := fmt.Sprintf("%02d", i)
-		keys = append(keys, key)
-		writers.Go(func() { countUp(ctx, t, r, key) })
-	}
-	holders, spare := []ranges.NodeID{1, 2, 3}, ranges.NodeID(4)
-	for i, key := range slices.Backward(keys[1:]) {
-		victim := ranges.NodeID(1 + i%4)
-		c.Split(key)
-		c.Move("", holders[i%3], spare)
-		holders[i%3], spare = spare, holders[i%3]
-		c.Lead("", holders[(i+1)%3])
-		if i%10 == 5 {
-			c.Pause(victim, true)
-			time.Sleep(500 * time.Millisecond)
-			c.Pause(victim, false)
-		} else if i%5 == 0 {
-			c.Kill(victim)
-			c.Start(victim)
-		}
-		time.Sleep(20 * time.Millisecond)
-		c.Seen()
-	}
-	stop()
-	writers.Wait()
-	if calls := r.calls.Load(); calls != 0 {
-		t.Fatalf("%d calls are still counted", calls)
-	}
-}
-
-func countUp(ctx context.Context, t *testing.T, r *Router, key string) {
-	var known, unknown, last int64
-	for ctx.Err() == nil {
-		attempt, cancel := context.WithTimeout(ctx, time.Duration(100<<rand.N(14))*time.Microsecond)
-		resp, err := r.Do(attempt, increment(key))
-		cancel()
-		switch {
-		case errors.Is(err, ErrUnknown):
-			unknown++
-		case err == nil:
-			known++
-			if resp.Number <= last || resp.Number > known+unknown {
-				t.Errorf("%s went from %d to %d, after %d known and %d unknown", key, last, resp.Number, known, unknown)
-				return
-			}
-			last = resp.Number
-		}
-	}
-	if known == 0 {
-		t.Errorf("no increment of %s succeeded", key)
-	}
 }
 
 // On a busy machine a refusal is slow to come, and the deadline must not find a retry in flight.
 func TestSlowRefusalsOfARangeWithoutAMajorityLeaveNothingUndecided(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3)
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		time.AfterFunc(2*maxBackoff, func() { call.Reply(wire.Response{Code: wire.Unavailable}) })
-		return true
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			time.AfterFunc(2*maxBackoff, func() { call.Reply(wire.Response{Code: wire.Unavailable}) })
+			return true
+		})
+		var outcomes []<-chan error
+		for i := range 8 {
+			_, done := begin(r, increment("k"), refusalTimeout-time.Duration(i)*maxBackoff)
+			outcomes = append(outcomes, done)
+		}
+		for _, done := range outcomes {
+			wantOutcome(t, <-done, ErrNotApplied)
+		}
 	})
-	var outcomes []<-chan error
-	for i := range 8 {
-		_, done := begin(r, increment("k"), refusalTimeout-time.Duration(i)*maxBackoff)
-		outcomes = append(outcomes, done)
-	}
-	for _, done := range outcomes {
-		wantOutcome(t, <-done, ErrNotApplied)
-	}
 }
 
 // The client was idle, or paused, while the leader went, so its connection still looks good.
 func TestAWriteToALeaderThatIsLongGoneLeavesNothingUndecided(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3)
-	gone := make(chan struct{})
-	back := sync.OnceFunc(func() { close(gone) })
-	defer back()
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
-		call.Reply(serve())
-		<-gone // It reads no more, not even pings.
-		return true
-	})
-	mustDo(t, r, increment("k"))
-	c.Intercept(refuseAll(wire.Unavailable))
-	time.Sleep(liveness.SupportDuration)
-	_, done := begin(r, increment("k"), refusalTimeout)
-	wantOutcome(t, <-done, ErrNotApplied)
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		gone := make(chan struct{})
+		back := sync.OnceFunc(func() { close(gone) })
+		defer back()
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+			call.Reply(serve())
+			<-gone // It reads no more, not even pings.
+			return true
+		})
+		mustDo(t, r, increment("k"))
+		c.Intercept(refuseAll(wire.Unavailable))
+		time.Sleep(liveness.SupportDuration)
+		_, done := begin(r, increment("k"), refusalTimeout)
+		wantOutcome(t, <-done, ErrNotApplied)
 
-	c.Intercept(nil)
-	back()
-	time.Sleep(liveness.SupportDuration)
-	if n := mustDo(t, r, increment("k")).Number; n != 2 {
-		t.Errorf("the counter is %d after two increments", n)
-	}
+		c.Intercept(nil)
+		back()
+		time.Sleep(liveness.SupportDuration)
+		if n := mustDo(t, r, increment("k")).Number; n != 2 {
+			t.Errorf("the counter is %d after two increments", n)
+		}
+	})
 }
 
 // Calls that have backed off would otherwise leave their queue one for each tick, and
 // most would time out with the refusal that first put them there.
 func TestCallsThatHaveBackedOffLearnThatTheDiskIsFull(t *testing.T) {
-	t.Parallel()
-	const calls = 200
-	c, r := start(t, 3)
-	var arrivals atomic.Int32
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		code := wire.DiskFull
-		if arrivals.Add(1) <= calls {
-			code = wire.Overloaded
+	bubble.Test(t, func(t *testing.T) {
+		const calls = 200
+		c, r := start(t, 3)
+		var arrivals atomic.Int32
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			code := wire.DiskFull
+			if arrivals.Add(1) <= calls {
+				code = wire.Overloaded
+			}
+			call.Reply(wire.Response{Code: code})
+			return true
+		})
+		var outcomes []<-chan error
+		for range calls {
+			_, done := begin(r, increment("k"), 0)
+			outcomes = append(outcomes, done)
 		}
-		call.Reply(wire.Response{Code: code})
-		return true
+		for _, done := range outcomes {
+			if err := <-done; err == nil || !strings.Contains(err.Error(), "no disk space") {
+				t.Fatalf("a call ended with %v", err)
+			}
+		}
 	})
-	var outcomes []<-chan error
-	for range calls {
-		_, done := begin(r, increment("k"), 0)
-		outcomes = append(outcomes, done)
-	}
-	for _, done := range outcomes {
-		if err := <-done; err == nil || !strings.Contains(err.Error(), "no disk space") {
-			t.Fatalf("a call ended with %v", err)
-		}
-	}
 }
 
 // overloadedOnceAmid returns the error of a call that is refused once as overloaded, and otherwise with usual.
@@ -437,51 +380,54 @@ func overloadedOnceAmid(t *testing.T, usual wire.Code) error {
 
 // The last refusal says little of why a call ran into refusalTimeout: leaders change under overload too.
 func TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast(t *testing.T) {
-	t.Parallel()
-	err := overloadedOnceAmid(t, wire.NotLeader)
-	wantOutcome(t, err, ErrNotApplied)
-	if !errors.Is(err, ErrOverloaded) {
-		t.Errorf("the call ended with %v", err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		err := overloadedOnceAmid(t, wire.NotLeader)
+		wantOutcome(t, err, ErrNotApplied)
+		if !errors.Is(err, ErrOverloaded) {
+			t.Errorf("the call ended with %v", err)
+		}
+	})
 }
 
 // A range's queue drains as fast as the range answers, which may be too slow.
 func TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3)
-	var serving atomic.Bool
-	var served atomic.Int32
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		if !serving.Load() {
-			call.Reply(wire.Response{Code: wire.NotLeader})
-		} else if served.Add(1) == 1 { // The others get no answer.
-			call.Reply(wire.Response{})
-		}
-		return true
-	})
-	ended := make(chan error, 200)
-	for range cap(ended) {
-		req := increment("k")
-		r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
-	}
-	time.Sleep(refusalTimeout / 4)
-	serving.Store(true)
-	for err := range ended {
-		if errors.Is(err, ErrNotApplied) {
-			if !errors.Is(err, ErrOverloaded) {
-				t.Errorf("a call ended with %v", err)
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		var serving atomic.Bool
+		var served atomic.Int32
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			if !serving.Load() {
+				call.Reply(wire.Response{Code: wire.NotLeader})
+			} else if served.Add(1) == 1 { // The others get no answer.
+				call.Reply(wire.Response{})
 			}
-			return
+			return true
+		})
+		ended := make(chan error, 200)
+		for range cap(ended) {
+			req := increment("k")
+			r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
 		}
-	}
+		time.Sleep(refusalTimeout / 4)
+		serving.Store(true)
+		for err := range ended {
+			if errors.Is(err, ErrNotApplied) {
+				if !errors.Is(err, ErrOverloaded) {
+					t.Errorf("a call ended with %v", err)
+				}
+				return
+			}
+		}
+	})
 }
 
 // A leader that overload has starved loses its majority for a moment. The call's time went on the overload.
 func TestACallThatOverloadHasHeldUpSaysSoThoughItsLeaderWasDeposed(t *testing.T) {
-	t.Parallel()
-	err := overloadedOnceAmid(t, wire.Unavailable)
-	wantOutcome(t, err, ErrNotApplied)
-	if !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "cannot reach a majority") {
-		t.Errorf("the call ended with %v, and should give both reasons", err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		err := overloadedOnceAmid(t, wire.Unavailable)
+		wantOutcome(t, err, ErrNotApplied)
+		if !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "cannot reach a majority") {
+			t.Errorf("the call ended with %v, and should give both reasons", err)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -12,15 +13,17 @@ import (
 )
 
 func TestARebuiltRangeTakesThePlaceOfAllThatItReplaces(t *testing.T) {
-	var splits []string
-	for i := range 3 * maxLeafEntries {
-		splits = append(splits, fmt.Sprintf("k%04d", i))
-	}
-	c, r := start(t, 3, splits...)
-	c.Rebuild(3)
-	for _, key := range []string{splits[200], "a", splits[0], "z"} {
-		mustDo(t, r, increment(key))
-	}
+	bubble.Test(t, func(t *testing.T) {
+		var splits []string
+		for i := range 3 * maxLeafEntries {
+			splits = append(splits, fmt.Sprintf("k%04d", i))
+		}
+		c, r := start(t, 3, splits...)
+		c.Rebuild(3)
+		for _, key := range []string{splits[200], "a", splits[0], "z"} {
+			mustDo(t, r, increment(key))
+		}
+	})
 }
 
 // rebuildAfterFirstWrite lets the first range apply a write, loses its answer, and replaces the range.
@@ -35,19 +38,23 @@ func rebuildAfterFirstWrite(c *routertest.Cluster) {
 }
 
 func TestAnUndecidedWriteIsNotSentToTheRangeThatReplacesItsOwn(t *testing.T) {
-	c, r := start(t, 3)
-	rebuildAfterFirstWrite(c)
-	_, err := r.Do(t.Context(), increment("k"))
-	wantOutcome(t, err, ErrUnknown)
-	if got := mustDo(t, r, get("k")); string(got.Value) != "1" {
-		t.Fatalf("one increment gave %q", got.Value)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		rebuildAfterFirstWrite(c)
+		_, err := r.Do(t.Context(), increment("k"))
+		wantOutcome(t, err, ErrUnknown)
+		if got := mustDo(t, r, get("k")); string(got.Value) != "1" {
+			t.Fatalf("one increment gave %q", got.Value)
+		}
+	})
 }
 
 func TestAnUndecidedKeyQueueGoesOnAtTheRebuiltRange(t *testing.T) {
-	c, r := start(t, 3)
-	rebuildAfterFirstWrite(c)
-	var queue KeyQueue
-	wantOutcomes(t, pipeline(r, &queue, time.Minute, "i")(), "unknown")
-	wantOutcomes(t, pipeline(r, &queue, time.Minute, "ri")(), "=1", "2")
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		rebuildAfterFirstWrite(c)
+		var queue KeyQueue
+		wantOutcomes(t, pipeline(r, &queue, time.Minute, "i")(), "unknown")
+		wantOutcomes(t, pipeline(r, &queue, time.Minute, "ri")(), "=1", "2")
+	})
 }

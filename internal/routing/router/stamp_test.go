@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -17,16 +18,18 @@ import (
 func eachWay(t *testing.T, f func(t *testing.T, c *routertest.Cluster, write func() error)) {
 	for _, way := range []string{"call", "key queue"} {
 		t.Run(way, func(t *testing.T) {
-			c, r := start(t, 3)
-			c.ShowClockAsks()
-			f(t, c, func() error {
-				ended := make(chan error, 1)
-				if done := func(_ wire.Response, err error) { ended <- err }; way == "call" {
-					r.Start(increment("k"), time.Minute, done)
-				} else {
-					r.Push(command(new(KeyQueue), increment("k"), time.Minute, done), clock.Now())
-				}
-				return <-ended
+			bubble.Test(t, func(t *testing.T) {
+				c, r := start(t, 3)
+				c.ShowClockAsks()
+				f(t, c, func() error {
+					ended := make(chan error, 1)
+					if done := func(_ wire.Response, err error) { ended <- err }; way == "call" {
+						r.Start(increment("k"), time.Minute, done)
+					} else {
+						r.Push(command(new(KeyQueue), increment("k"), time.Minute, done), clock.Now())
+					}
+					return <-ended
+				})
 			})
 		})
 	}
@@ -92,11 +95,13 @@ func TestAnUndecidedWriteKeepsItsStamp(t *testing.T) {
 }
 
 func TestAWriteThatGetsNoReadingIsNotApplied(t *testing.T) {
-	c, r := start(t, 3)
-	c.ShowClockAsks()
-	c.Intercept(refuseAll(wire.Unknown))
-	_, done := begin(r, increment("k"), 200*time.Millisecond)
-	wantOutcome(t, <-done, ErrNotApplied)
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		c.ShowClockAsks()
+		c.Intercept(refuseAll(wire.Unknown))
+		_, done := begin(r, increment("k"), 200*time.Millisecond)
+		wantOutcome(t, <-done, ErrNotApplied)
+	})
 }
 
 // On a link that is slower than the connection's watch, a second question would fare no better.
@@ -121,16 +126,18 @@ func TestAReadingThatComesLateServesItsWrite(t *testing.T) {
 }
 
 func TestNoWriteIsSentToAClusterThatGivesNoReading(t *testing.T) {
-	c, r := start(t, 3)
-	c.ShowClockAsks()
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		if call.Request.Op.Writes() {
-			t.Error("a write was sent without a stamp")
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		c.ShowClockAsks()
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			if call.Request.Op.Writes() {
+				t.Error("a write was sent without a stamp")
+			}
+			call.Answer(wire.TooNew())
+			return true
+		})
+		if resp, err := r.Do(t.Context(), increment("k")); err != nil || resp.Code != wire.Unsupported {
+			t.Errorf("the write ended with %+v, %v", resp, err)
 		}
-		call.Answer(wire.TooNew())
-		return true
 	})
-	if resp, err := r.Do(t.Context(), increment("k")); err != nil || resp.Code != wire.Unsupported {
-		t.Errorf("the write ended with %+v, %v", resp, err)
-	}
 }

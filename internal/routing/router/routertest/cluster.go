@@ -1,6 +1,6 @@
 // Package routertest is a make-believe cluster for testing clients. Its nodes
-// speak the real protocol on real sockets, but share one map instead of running
-// Raft, so a test decides exactly who leads and what goes wrong.
+// speak the real protocol, but share one map instead of running Raft, so a test decides exactly who leads
+// and what goes wrong. They listen on real sockets, except within bubble.Test, where bubble.Dial reaches them.
 package routertest
 
 import (
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
@@ -107,7 +108,7 @@ func (c *Cluster) locked(f func()) {
 
 // Start starts a node, on a new address.
 func (c *Cluster) Start(id ranges.NodeID) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := bubble.Listen()
 	if err != nil {
 		c.t.Fatal(err)
 	}
