@@ -56,6 +56,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/certs"
+	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
 )
 
@@ -105,8 +106,9 @@ type Pair struct{ Key, Value []byte }
 type Option func(*options)
 
 type options struct {
-	tls *tls.Config
-	err error
+	tls    *tls.Config
+	dialer transport.Dialer // Only tests set it.
+	err    error
 }
 
 // WithCerts connects with TLS, using the certificates in a directory that `drover certs
@@ -138,7 +140,7 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	if o.err != nil {
 		return nil, o.err
 	}
-	r := router.New(router.Config{Seeds: addrs, TLS: o.tls})
+	r := router.New(router.Config{Seeds: addrs, TLS: o.tls, Dialer: o.dialer})
 	if err := r.Connect(ctx); err != nil {
 		r.Close()
 		return nil, err

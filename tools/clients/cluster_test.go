@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -37,7 +38,12 @@ func runWithCluster(m *testing.M) error {
 	if out, err := exec.Command("go", "build", "-C", "../..", "-buildvcs=false", "-o", drover, "./cmd/drover").CombinedOutput(); err != nil {
 		return fmt.Errorf("build drover: %w\n%s", err, out)
 	}
-	up := exec.Command(drover, "up", "--free-ports", "--dir", filepath.Join(dir, "data"), "--", "--memory", "512MiB")
+	data, err := dataDir(dir)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(data)
+	up := exec.Command(drover, "up", "--free-ports", "--dir", data, "--", "--memory", "512MiB")
 	up.Stderr = os.Stderr
 	out, err := up.StdoutPipe()
 	if err != nil {
@@ -65,6 +71,18 @@ func runWithCluster(m *testing.M) error {
 	go balance(balancer, redis)
 	m.Run()
 	return nil
+}
+
+// dataDir is in memory if there is plenty, so that no other program's writes can hold up a sync until commands are refused.
+func dataDir(otherwise string) (string, error) {
+	const memory, plenty = "/dev/shm", 8 << 30
+	var fs syscall.Statfs_t
+	if syscall.Statfs(memory, &fs) == nil && fs.Bavail*uint64(fs.Bsize) >= plenty && fs.Bavail >= fs.Blocks/2 {
+		if dir, err := os.MkdirTemp(memory, "drover-clients-"); err == nil {
+			return dir, nil
+		}
+	}
+	return os.MkdirTemp(otherwise, "data")
 }
 
 // readAddresses reads the table of nodes that `drover up` prints.

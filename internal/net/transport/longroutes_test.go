@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/quota"
@@ -26,13 +27,15 @@ func (longRoutes) Locate(_ context.Context, q wire.Locate) wire.Located {
 }
 
 func TestTheAnswerToALocateIsNoLargerThanExpected(t *testing.T) {
-	_, conn := serve(t, longRoutes{echo})
-	for _, q := range []wire.Locate{{Limit: 1}, {Limit: wire.MaxLocateRoutes}, {Limit: wire.MaxLocateRoutes, Fresh: true}} {
-		found, err := conn.Locate(t.Context(), q)
-		if size := len(found.Append(nil)); err != nil || len(found.Routes) == 0 || size > wire.MaxLocateRoutes*routeBytes {
-			t.Errorf("%+v got %d routes in %d bytes, and %v", q, len(found.Routes), size, err)
+	bubble.Test(t, func(t *testing.T) {
+		_, conn := serve(t, longRoutes{echo})
+		for _, q := range []wire.Locate{{Limit: 1}, {Limit: wire.MaxLocateRoutes}, {Limit: wire.MaxLocateRoutes, Fresh: true}} {
+			found, err := conn.Locate(t.Context(), q)
+			if size := len(found.Append(nil)); err != nil || len(found.Routes) == 0 || size > wire.MaxLocateRoutes*routeBytes {
+				t.Errorf("%+v got %d routes in %d bytes, and %v", q, len(found.Routes), size, err)
+			}
 		}
-	}
+	})
 }
 
 func TestRefusalsLeaveOutRoutesThatDoNotFit(t *testing.T) {

@@ -193,7 +193,7 @@ func TestMessagesArriveInOrderAndIntactUnderTLS(t *testing.T) {
 }
 
 func TestAnswersToForwardedReadsDoNotHoldUpTheRaftLane(t *testing.T) {
-	one, two := startPair(t, nil, nil)
+	one, two := startSteadyPair(t, nil)
 	one.unread.Store(int32(wire.LaneBulk))
 	page := &wire.Response{Pairs: []wire.Pair{{Value: make([]byte, wire.ScanPageBytes)}}}
 	const pages = 8
@@ -271,7 +271,7 @@ func TestTheDialerJudgesThePeerThatWillSendOnItsConnection(t *testing.T) {
 }
 
 func TestStuckPeerCostsBoundedMemoryAndDelaysNoHeartbeat(t *testing.T) {
-	one, two := startPair(t, nil, nil)
+	one, two := startSteadyPair(t, nil)
 	two.sendUntilHeard(one, 0)
 	one.unread.Store(int32(wire.LaneRaft))
 	const sent = 200
@@ -296,7 +296,7 @@ func TestStuckPeerCostsBoundedMemoryAndDelaysNoHeartbeat(t *testing.T) {
 // The loop reads every ready connection in each round, so this bounds how long a heartbeat waits.
 func TestOneReadTakesLittleOfABacklog(t *testing.T) {
 	const valueBytes, sent = 10_000, 900
-	one, two := startPair(t, nil, nil)
+	one, two := startSteadyPair(t, nil)
 	two.sendUntilHeard(one, 0)
 	one.unread.Store(int32(wire.LaneRaft))
 	for n := range sent {
@@ -416,9 +416,12 @@ func TestALinkEndsWithItsCertificate(t *testing.T) {
 	one, two := startSteadyPair(t, config)
 	time.AfterFunc(ca.lifetime, func() { two.raft <- *numbered(1, nil) }) // On a machine that is too slow to connect in time.
 	one.sendUntilHeard(two, 1)
-	time.Sleep(time.Until(config.Certificates[0].Leaf.NotAfter) + 2*time.Second)
-	if two.connections() > 0 {
-		t.Error("a node's certificate has expired, and its link is still open")
+	time.Sleep(time.Until(config.Certificates[0].Leaf.NotAfter))
+	for looks := 0; two.connections() > 0; looks++ { // Two seconds, of which a pause of the process uses up none.
+		if looks == 200 {
+			t.Fatal("a node's certificate has expired, and its link is still open")
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

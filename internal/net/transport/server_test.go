@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -25,7 +26,7 @@ import (
 var self = Identity{Cluster: 7, Node: 1}
 
 func listen(t testing.TB, tlsConfig *tls.Config) (*Server, string) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := bubble.Listen()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,7 +83,7 @@ func TestGarbageGetsAReasonAndHarmsNobody(t *testing.T) {
 		}
 		conn.Close()
 	}
-	roundTrip(t, connect(t, addr, nil), "still up")
+	eventualRoundTrip(t, connect(t, addr, nil), "still up")
 }
 
 func TestControlLaneCarriesHTTPBeforeActivation(t *testing.T) {
@@ -122,7 +123,7 @@ func TestTLS(t *testing.T) {
 	s.Activate(Services{Self: self, Snapshots: func(ranges.NodeID, net.Conn) {}, Clients: serveFunc(func(who Principal, c *Call) {
 		c.Answer(wire.Response{Value: []byte(who.Name + " " + who.Role)})
 	})})
-	roundTrip(t, connect(t, addr, ca.config("alice", "reader")), "alice reader")
+	eventualRoundTrip(t, connect(t, addr, ca.config("alice", "reader")), "alice reader")
 
 	snapshot := wire.Hello{Lane: wire.LaneSnapshot, Cluster: 7, From: 2, To: 1}
 	_, _, err := Dialer(nil).dial(t.Context(), addr, ca.config("alice", "admin"), snapshot, "")

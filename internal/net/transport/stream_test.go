@@ -62,21 +62,21 @@ func TestAStreamNeedsNoPlaceAmongClients(t *testing.T) {
 	one, two := startSteadyPair(t, nil)
 	one.serveStreams(echo)
 	two.serveStreams(echo)
-	roundTrip(t, dialPeer(t, one), "the nodes are connected")
+	eventualRoundTrip(t, dialPeer(t, one), "the nodes are connected")
 	pool := two.server.quota
 	for range pool.Usage().Limits.Connections - pool.Usage().Guests {
 		guest, _ := net.Pipe()
 		pool.Admit(guest)
 	}
 	before := pool.Usage().Evicted
-	roundTrip(t, dialPeer(t, one), "k")
+	eventualRoundTrip(t, dialPeer(t, one), "k")
 	if pool.Usage().Evicted != before {
 		t.Error("the stream waited for a guest's place")
 	}
 }
 
 func TestAStreamThatIsNotReadHoldsUpNoRaftMessage(t *testing.T) {
-	one, two := startPair(t, nil, nil)
+	one, two := startSteadyPair(t, nil)
 	stuck, release := make(chan struct{}, 100), make(chan struct{})
 	defer close(release)
 	one.serveStreams(serveFunc(func(_ Principal, c *Call) {
@@ -126,7 +126,10 @@ func answerTo(t *testing.T, conn *Conn, key string) string {
 	answers := ask(t, conn, key)
 	resp := <-answers
 	if resp.Code == wire.Unknown {
-		resp = <-answers
+		select {
+		case resp = <-answers:
+		case <-conn.Done():
+		}
 	}
 	return string(resp.Value)
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/identity"
@@ -69,15 +70,15 @@ func TestTheRedisPortDoesNotDependOnTheNativePort(t *testing.T) {
 
 // dialRedis waits for a port to open.
 func dialRedis(t *testing.T, addr string) net.Conn {
-	conn, err := net.Dial("tcp", addr)
-	for giveUp := time.Now().Add(10 * time.Second); err != nil && time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
-		conn, err = net.Dial("tcp", addr)
+	conn, err := bubble.Dial(t.Context(), addr)
+	for giveUp := time.Now().Add(time.Minute); err != nil && time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
+		conn, err = bubble.Dial(t.Context(), addr)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(10 * time.Second))
+	conn.SetDeadline(time.Now().Add(time.Minute))
 	return conn
 }
 

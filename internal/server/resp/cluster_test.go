@@ -12,7 +12,7 @@ import (
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 func TestARealCluster(t *testing.T) {
-	cluster := localtest.Start(t, localcluster.Options{})
+	cluster := localtest.Start(t, localcluster.Options{Dir: localtest.MemoryDir(t)})
 	if _, err := cluster.Run(t.Context(), "split", "b", "cli:1", "k10", "k20"); err != nil {
 		t.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
 )
@@ -349,23 +350,25 @@ func TestEachReplyIsObservedOnce(t *testing.T) {
 }
 
 func TestTooLargeChangesNothingAndKeepsTheConnection(t *testing.T) {
-	key, value := strings.Repeat("k", wire.MaxKeyBytes), strings.Repeat("v", wire.MaxValueBytes)
-	tooManyBytes := []string{"MSET"}
-	for range 17 {
-		tooManyBytes = append(tooManyBytes, "a", value)
-	}
-	c := open(t, nil).dial()
-	for _, args := range [][]string{
-		{"SET", "a", value + "v"}, {"MSET", "a", "1", key + "k", "1"}, {"RANGE", key + "kk", ""},
-		tooManyBytes, strings.Fields("MSET" + strings.Repeat(" a 1", maxArgs/2)),
-	} {
-		c.sendRaw(encode(args...) + encode("GET", "a"))
-		c.expect("-ERR", "nil")
-	}
-	c.sendRaw(encode("SET", key, value) + encode("GET", key))
-	c.expect("OK", "'"+value+"'")
-	c.sendRaw(encode(strings.Fields("MGET" + strings.Repeat(" "+key, 33))...))
-	c.expect("-ERR")
+	bubble.Test(t, func(t *testing.T) {
+		key, value := strings.Repeat("k", wire.MaxKeyBytes), strings.Repeat("v", wire.MaxValueBytes)
+		tooManyBytes := []string{"MSET"}
+		for range 17 {
+			tooManyBytes = append(tooManyBytes, "a", value)
+		}
+		c := open(t, nil).dial()
+		for _, args := range [][]string{
+			{"SET", "a", value + "v"}, {"MSET", "a", "1", key + "k", "1"}, {"RANGE", key + "kk", ""},
+			tooManyBytes, strings.Fields("MSET" + strings.Repeat(" a 1", maxArgs/2)),
+		} {
+			c.sendRaw(encode(args...) + encode("GET", "a"))
+			c.expect("-ERR", "nil")
+		}
+		c.sendRaw(encode("SET", key, value) + encode("GET", key))
+		c.expect("OK", "'"+value+"'")
+		c.sendRaw(encode(strings.Fields("MGET" + strings.Repeat(" "+key, 33))...))
+		c.expect("-ERR")
+	})
 }
 
 func TestAScanCanGoOnAfterTheLongestKey(t *testing.T) {
@@ -422,12 +425,14 @@ func (w *withdrawable) Login(user, password string) Access {
 }
 
 func TestAWithdrawnPasswordEndsItsLogins(t *testing.T) {
-	auth := new(withdrawable)
-	c := open(t, func(d *frontend) { d.Auth = auth }).dial()
-	c.script("AUTH read => OK\nGET a => nil")
-	auth.withdrawn.Store(true)
-	time.Sleep(recheckInterval)
-	c.script("GET a => -NOAUTH")
+	bubble.Test(t, func(t *testing.T) {
+		auth := new(withdrawable)
+		c := open(t, func(d *frontend) { d.Auth = auth }).dial()
+		c.script("AUTH read => OK\nGET a => nil")
+		auth.withdrawn.Store(true)
+		time.Sleep(recheckInterval)
+		c.script("GET a => -NOAUTH")
+	})
 }
 
 func (passwords) Login(user, password string) Access {
@@ -467,16 +472,18 @@ func TestTLS(t *testing.T) {
 }
 
 func TestATransactionIsRefusedWholeAlthoughItsPasswordLapses(t *testing.T) {
-	auth := new(withdrawable)
-	c := open(t, func(d *frontend) { d.Auth = auth }).dial()
-	withdrawn := func(is bool, script string) {
-		auth.withdrawn.Store(is)
-		time.Sleep(recheckInterval)
-		c.script(script)
-	}
-	c.script("AUTH ann write => OK")
-	withdrawn(true, "MULTI => -NOAUTH")
-	withdrawn(false, "SET a 1 => QUEUED")
-	withdrawn(true, "EXEC => -NOAUTH")
-	withdrawn(false, "GET a => nil")
+	bubble.Test(t, func(t *testing.T) {
+		auth := new(withdrawable)
+		c := open(t, func(d *frontend) { d.Auth = auth }).dial()
+		withdrawn := func(is bool, script string) {
+			auth.withdrawn.Store(is)
+			time.Sleep(recheckInterval)
+			c.script(script)
+		}
+		c.script("AUTH ann write => OK")
+		withdrawn(true, "MULTI => -NOAUTH")
+		withdrawn(false, "SET a 1 => QUEUED")
+		withdrawn(true, "EXEC => -NOAUTH")
+		withdrawn(false, "GET a => nil")
+	})
 }

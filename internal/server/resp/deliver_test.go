@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -79,53 +80,57 @@ func TestLongValuesAndPagesKeepTheirPlaceAmongShortOnes(t *testing.T) {
 }
 
 func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
-	cluster := routertest.New(t, 3)
-	r := router.New(router.Config{Seeds: cluster.Addrs(1)})
-	defer r.Close()
-	cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		time.AfterFunc(50*time.Millisecond, func() { call.Reply(wire.Response{}) })
-		return true
+	bubble.Test(t, func(t *testing.T) {
+		cluster := routertest.New(t, 3)
+		r := router.New(router.Config{Seeds: cluster.Addrs(1), Dialer: bubble.Dial})
+		defer r.Close()
+		cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			time.AfterFunc(50*time.Millisecond, func() { call.Reply(wire.Response{}) })
+			return true
+		})
+		d := open(t, func(d *frontend) { d.Backend, d.budget = r, time.Minute })
+		defer d.stop()
+		// Together they have far more than the node gives credit for.
+		const conns, depth = 40, 1000
+		var pipeline strings.Builder
+		for i := range depth {
+			pipeline.WriteString(encode("SET", fmt.Sprint(i), "v"))
+		}
+		var clients []*client
+		for range conns {
+			clients = append(clients, d.dial())
+		}
+		for _, c := range clients {
+			c.sendRaw(pipeline.String())
+		}
+		for _, c := range clients {
+			c.expect(slices.Repeat([]string{"OK"}, depth)...)
+		}
 	})
-	d := open(t, func(d *frontend) { d.Backend, d.budget = r, time.Minute })
-	defer d.stop()
-	// Together they have far more than the node gives credit for.
-	const conns, depth = 40, 1000
-	var pipeline strings.Builder
-	for i := range depth {
-		pipeline.WriteString(encode("SET", fmt.Sprint(i), "v"))
-	}
-	var clients []*client
-	for range conns {
-		clients = append(clients, d.dial())
-	}
-	for _, c := range clients {
-		c.sendRaw(pipeline.String())
-	}
-	for _, c := range clients {
-		c.expect(slices.Repeat([]string{"OK"}, depth)...)
-	}
 }
 
 // The node is so slow that a command has to wait for credit for longer than a client would.
 func TestABulkLoadIsNotRefusedByAStarvedNode(t *testing.T) {
-	cluster := routertest.New(t, 3)
-	r := router.New(router.Config{Seeds: cluster.Addrs(1)})
-	defer r.Close()
-	cluster.Congest(1)
-	cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		time.AfterFunc(1500*time.Millisecond, func() { call.Reply(wire.Response{}) })
-		return true
+	bubble.Test(t, func(t *testing.T) {
+		cluster := routertest.New(t, 3)
+		r := router.New(router.Config{Seeds: cluster.Addrs(1), Dialer: bubble.Dial})
+		defer r.Close()
+		cluster.Congest(1)
+		cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			time.AfterFunc(1500*time.Millisecond, func() { call.Reply(wire.Response{}) })
+			return true
+		})
+		d := open(t, func(d *frontend) { d.Backend = r })
+		defer d.stop()
+		const depth = 1000
+		var pipeline strings.Builder
+		for i := range depth {
+			pipeline.WriteString(encode("SET", fmt.Sprint(i), "v"))
+		}
+		c := d.dial()
+		c.sendRaw(pipeline.String())
+		c.expect(slices.Repeat([]string{"OK"}, depth)...)
 	})
-	d := open(t, func(d *frontend) { d.Backend = r })
-	defer d.stop()
-	const depth = 1000
-	var pipeline strings.Builder
-	for i := range depth {
-		pipeline.WriteString(encode("SET", fmt.Sprint(i), "v"))
-	}
-	c := d.dial()
-	c.sendRaw(pipeline.String())
-	c.expect(slices.Repeat([]string{"OK"}, depth)...)
 }
 
 // A creditless Backend has the key "late" wait for credit, and counts the commands that it is given.
@@ -168,13 +173,15 @@ func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.
 }
 
 func TestWhileACommandWaitsForCreditEarlierOnesAreAnsweredAndNoMoreAreRead(t *testing.T) {
-	c, backend, giveCredit := dialCreditless(t, version.Binary)
-	c.send("SET z 1", "SET late 2", "GET z")
-	c.expect("OK")
-	time.Sleep(moment)
-	if n := backend.pushed.Load(); n != 1 {
-		t.Errorf("%d commands were pushed", n)
-	}
-	giveCredit()
-	c.expect("OK", "'1'")
+	bubble.Test(t, func(t *testing.T) {
+		c, backend, giveCredit := dialCreditless(t, version.Binary)
+		c.send("SET z 1", "SET late 2", "GET z")
+		c.expect("OK")
+		time.Sleep(moment)
+		if n := backend.pushed.Load(); n != 1 {
+			t.Errorf("%d commands were pushed", n)
+		}
+		giveCredit()
+		c.expect("OK", "'1'")
+	})
 }

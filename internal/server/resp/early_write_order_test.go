@@ -143,7 +143,7 @@ func TestAWriteInTheNextTLSRecordDoesNotPassOneThatWasRefusedForLackOfMemory(t *
 
 // The reader had been waiting on an empty socket, and wakes only after the reply has left.
 func TestAWriteThatCameDuringAPauseDoesNotPassOneThatWasRefused(t *testing.T) {
-	came, wake := make(chan bool), make(chan bool)
+	begun, came, wake := make(chan bool), make(chan bool), make(chan bool)
 	c := open(t, func(d *frontend) {
 		d.port = tappedPort{d.port, func(_ *rawio.Conn, read []byte) {
 			if bytes.Contains(read, []byte("second")) {
@@ -153,6 +153,7 @@ func TestAWriteThatCameDuringAPauseDoesNotPassOneThatWasRefused(t *testing.T) {
 		}}
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			if string(req.Value) == "refused" {
+				close(begun)
 				<-came
 				return router.ErrNotApplied
 			}
@@ -161,7 +162,7 @@ func TestAWriteThatCameDuringAPauseDoesNotPassOneThatWasRefused(t *testing.T) {
 	}).dial()
 	c.script("GET a => nil\nGET a => nil")
 	c.send("SET a refused")
-	time.Sleep(5 * moment)
+	<-begun
 	c.send("SET a second")
 	first := c.reply()
 	close(wake)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
 )
@@ -78,21 +79,23 @@ func TestADeleteIsNotCalledRefusedOnceACommandHasPassedIt(t *testing.T) {
 }
 
 func TestAPipelineOnFewKeysActsAsIfRunInOrder(t *testing.T) {
-	rng := rand.New(rand.NewPCG(3, 4))
-	c := open(t, func(d *frontend) {
-		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(rand.N(100 * time.Microsecond)); return nil }
-	}).dial()
-	serial := open(t, nil).dial()
-	var lines, want []string
-	for i := range 4000 {
-		key := fmt.Sprint("k", rng.IntN(2))
-		line := []string{
-			"GET " + key, "GET " + key, "INCR " + key, "INCRBY " + key + " 7", "DECR " + key, "DECRBY " + key + " 3", fmt.Sprint("SET ", key, " ", i),
-			fmt.Sprint("SET ", key, " ", -i), "SET " + key + " text", "SET " + key + " 0 NX", "DEL " + key, "MGET k0 k1", "RANGE k0 k2", "MGET " + key,
-		}[rng.IntN(14)]
-		serial.send(line)
-		lines, want = append(lines, line), append(want, serial.reply())
-	}
-	c.send(lines...)
-	c.expect(want...)
+	bubble.Test(t, func(t *testing.T) {
+		rng := rand.New(rand.NewPCG(3, 4))
+		c := open(t, func(d *frontend) {
+			d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(rand.N(100 * time.Microsecond)); return nil }
+		}).dial()
+		serial := open(t, nil).dial()
+		var lines, want []string
+		for i := range 4000 {
+			key := fmt.Sprint("k", rng.IntN(2))
+			line := []string{
+				"GET " + key, "GET " + key, "INCR " + key, "INCRBY " + key + " 7", "DECR " + key, "DECRBY " + key + " 3", fmt.Sprint("SET ", key, " ", i),
+				fmt.Sprint("SET ", key, " ", -i), "SET " + key + " text", "SET " + key + " 0 NX", "DEL " + key, "MGET k0 k1", "RANGE k0 k2", "MGET " + key,
+			}[rng.IntN(14)]
+			serial.send(line)
+			lines, want = append(lines, line), append(want, serial.reply())
+		}
+		c.send(lines...)
+		c.expect(want...)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/rawio"
 )
@@ -90,16 +91,19 @@ func TestAPauseCostsAnIdleConnectionNothing(t *testing.T) {
 }
 
 func TestWaitingBehindOtherCommandsIsNoPause(t *testing.T) {
-	const writes = 3 * maxPipelineRequests
-	c := open(t, func(d *frontend) {
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			if string(req.Value) == "slow" {
-				time.Sleep(d.budget * 3 / 4)
+	bubble.Test(t, func(t *testing.T) {
+		const writes = 3 * maxPipelineRequests
+		c := open(t, func(d *frontend) {
+			d.pauses = newPauseWatch()
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if string(req.Value) == "slow" {
+					time.Sleep(d.budget * 3 / 4)
+				}
+				return nil
 			}
-			return nil
-		}
-	}).dial()
-	c.sendRaw("SET a slow\r\n" + strings.Repeat("SET a 1\r\n", writes))
-	c.Conn.(*net.TCPConn).CloseWrite()
-	c.expect(append(slices.Repeat([]string{"OK"}, 1+writes), "closed")...)
+		}).dial()
+		c.sendRaw("SET a slow\r\n" + strings.Repeat("SET a 1\r\n", writes))
+		c.Conn.(halfCloser).CloseWrite()
+		c.expect(append(slices.Repeat([]string{"OK"}, 1+writes), "closed")...)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
@@ -49,12 +50,14 @@ func wantSerialReplies(t *testing.T, c *client) {
 }
 
 func TestAPipelineActsAsIfRunInOrder(t *testing.T) {
-	wantSerialReplies(t, open(t, func(d *frontend) {
-		d.fake.before = func(wire.Request, time.Duration) error {
-			time.Sleep(rand.N(300 * time.Microsecond))
-			return nil
-		}
-	}).dial())
+	bubble.Test(t, func(t *testing.T) {
+		wantSerialReplies(t, open(t, func(d *frontend) {
+			d.fake.before = func(wire.Request, time.Duration) error {
+				time.Sleep(rand.N(300 * time.Microsecond))
+				return nil
+			}
+		}).dial())
+	})
 }
 
 func TestCommandsOnOtherKeysRunConcurrently(t *testing.T) {
@@ -127,34 +130,38 @@ func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
 }
 
 func TestNothingTakesThePlaceOfAFailedPartWhileTheRestOfItsWriteIsAtWork(t *testing.T) {
-	refused, proceed := make(chan bool), make(chan bool)
-	d := open(t, func(d *frontend) {
-		notUpgraded(d)
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			switch string(req.Value) {
-			case "refused":
-				defer close(refused)
-				return router.ErrNotApplied
-			case "slow":
-				<-proceed
-			case "go":
-				close(proceed)
+	bubble.Test(t, func(t *testing.T) {
+		refused, proceed := make(chan bool), make(chan bool)
+		d := open(t, func(d *frontend) {
+			notUpgraded(d)
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				switch string(req.Value) {
+				case "refused":
+					defer close(refused)
+					return router.ErrNotApplied
+				case "slow":
+					<-proceed
+				case "go":
+					close(proceed)
+				}
+				return nil
 			}
-			return nil
-		}
+		})
+		c := d.dial()
+		c.send("MSET a refused b slow")
+		<-refused
+		time.Sleep(moment)
+		c.send("SET a 1", "SET c go")
+		c.expect("-UNKNOWN", "-TRYAGAIN", "OK")
 	})
-	c := d.dial()
-	c.send("MSET a refused b slow")
-	<-refused
-	time.Sleep(moment)
-	c.send("SET a 1", "SET c go")
-	c.expect("-UNKNOWN", "-TRYAGAIN", "OK")
 }
 
 func TestAfterUnknownCommandsStillInTheSocketAreRefused(t *testing.T) {
-	c := open(t, fickle).dial()
-	// Each line is a multiple of eight bytes, so that reads end between commands.
-	c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
+	bubble.Test(t, func(t *testing.T) {
+		c := open(t, fickle).dial()
+		// Each line is a multiple of eight bytes, so that reads end between commands.
+		c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
+	})
 }
 
 // The reads of a held socket take as long as if its node were short of CPU.
@@ -185,6 +192,7 @@ func TestAClientMaySendALongPipelineBeforeItReads(t *testing.T) {
 	const count = 20_000
 	value := strings.Repeat("v", 1000)
 	c := open(t, nil).dial()
+	c.script("PING => PONG") // A late accept counts as a pause.
 	c.sendRaw(strings.Repeat(encode("SET", "a", value)+encode("GET", "a"), count))
 	c.Conn.(*net.TCPConn).CloseWrite()
 	c.expect(append(slices.Repeat([]string{"OK", "'" + value + "'"}, count), "closed")...)
@@ -230,24 +238,26 @@ func TestClientsThatDoNotReadAreBoundedAndDropped(t *testing.T) {
 }
 
 func TestSlowIdleAndExcessConnectionsAreDropped(t *testing.T) {
-	const short = 50 * time.Millisecond
-	open(t, func(d *frontend) { d.idle = short }).dial().expect("closed")
-	open(t, func(d *frontend) { d.stall, d.Auth = short, passwords{} }).dial().expect("closed")
+	bubble.Test(t, func(t *testing.T) {
+		const short = 50 * time.Millisecond
+		open(t, func(d *frontend) { d.idle = short }).dial().expect("closed")
+		open(t, func(d *frontend) { d.stall, d.Auth = short, passwords{} }).dial().expect("closed")
 
-	c := open(t, func(d *frontend) { d.stall = short }).dial()
-	c.sendRaw("*2\r\n$3\r\nGET\r\n$1000000\r\n")
-	go func() {
-		for err := error(nil); err == nil; time.Sleep(short / 10) {
-			_, err = c.Write([]byte("k"))
-		}
-	}()
-	c.expect("closed")
+		c := open(t, func(d *frontend) { d.stall = short }).dial()
+		c.sendRaw("*2\r\n$3\r\nGET\r\n$1000000\r\n")
+		go func() {
+			for err := error(nil); err == nil; time.Sleep(short / 10) {
+				_, err = c.Write([]byte("k"))
+			}
+		}()
+		c.expect("closed")
 
-	d := open(t, func(d *frontend) { d.Quota = quota.NewPool(quota.Limits{Connections: 2, Clients: 1}) })
-	first := d.dial()
-	first.script("PING => PONG")
-	d.dial().script("PING => PONG")
-	first.expect("closed")
+		d := open(t, func(d *frontend) { d.Quota = quota.NewPool(quota.Limits{Connections: 2, Clients: 1}) })
+		first := d.dial()
+		first.script("PING => PONG")
+		d.dial().script("PING => PONG")
+		first.expect("closed")
+	})
 }
 
 func TestAFloodDoesNotEvictAClientBeforeItsFirstCommand(t *testing.T) {

@@ -26,6 +26,7 @@ func stopWithReplyUnread(t *testing.T, size int, wait time.Duration) (d *fronten
 	c, idle := d.dial(), d.dial()
 	c.Conn.(*net.TCPConn).SetReadBuffer(32 << 10)
 	idle.script("PING => PONG")
+	c.script("PING => PONG") // A late accept counts as a pause.
 	c.send("GETDEL job")
 	<-begun
 	go d.stop()

@@ -22,7 +22,7 @@ import (
 )
 
 func TestTransactionsOnARealCluster(t *testing.T) {
-	cluster := localtest.Start(t, localcluster.Options{})
+	cluster := localtest.Start(t, localcluster.Options{Dir: localtest.MemoryDir(t)})
 	// Until the last case, the ranges and their leaders stay. After a split, or a write in vain under an earlier leader, EXEC may be null where Redis's is not.
 	for _, line := range []string{"set split-by-load false", "moves pause", "split b r:a r:b x"} {
 		if _, err := cluster.Run(t.Context(), strings.Fields(line)...); err != nil {

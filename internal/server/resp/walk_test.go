@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -70,9 +71,11 @@ func wantACompleteScan(t *testing.T, clients ...*client) {
 }
 
 func TestAScanMayGoOnOnAnotherConnection(t *testing.T) {
-	d := open(t, nil)
-	wantACompleteScan(t, d.dial(), d.dial(), d.dial())
-	d.dial().script(fmt.Sprintf("SCAN %d => -TRYAGAIN", silentCursor))
+	bubble.Test(t, func(t *testing.T) {
+		d := open(t, nil)
+		wantACompleteScan(t, d.dial(), d.dial(), d.dial())
+		d.dial().script(fmt.Sprintf("SCAN %d => -TRYAGAIN", silentCursor))
+	})
 }
 
 func TestAScanReadsOnlyTheKeysWithItsPatternsPrefix(t *testing.T) {
@@ -87,122 +90,140 @@ func TestAScanReadsOnlyTheKeysWithItsPatternsPrefix(t *testing.T) {
 }
 
 func TestASlowScanReturnsWhatItHasAndACursor(t *testing.T) {
-	c := open(t, func(d *frontend) {
-		d.budget = 40 * time.Millisecond
-		d.fake.data = map[string][]byte{"a": nil, "b": nil, "c": nil}
-		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget); return nil }
-	}).dial()
-	c.script("SCAN 0 COUNT 1000 => ['1' ['a' 'b']]")
-	c.script("SCAN 1 COUNT 1000 => ['0' ['c']]")
-	c.script("KEYS * => -TRYAGAIN")
+	bubble.Test(t, func(t *testing.T) {
+		c := open(t, func(d *frontend) {
+			d.budget = 40 * time.Millisecond
+			d.fake.data = map[string][]byte{"a": nil, "b": nil, "c": nil}
+			d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget); return nil }
+		}).dial()
+		c.script("SCAN 0 COUNT 1000 => ['1' ['a' 'b']]")
+		c.script("SCAN 1 COUNT 1000 => ['0' ['c']]")
+		c.script("KEYS * => -TRYAGAIN")
+	})
 }
 
 func TestDBSizeCountsASmallDatabaseAndEstimatesALargeOne(t *testing.T) {
-	for estimate, want := range map[int64]string{0: "3", 50: "3", 5 * maxCountedKeys: "50000"} {
-		open(t, func(d *frontend) { d.fake.estimate = estimate }).dial().script("MSET a 1 b 2 c 3 => OK\nDBSIZE => " + want)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		for estimate, want := range map[int64]string{0: "3", 50: "3", 5 * maxCountedKeys: "50000"} {
+			open(t, func(d *frontend) { d.fake.estimate = estimate }).dial().script("MSET a 1 b 2 c 3 => OK\nDBSIZE => " + want)
+		}
+	})
 }
 
 func TestDBSizeGivesNoPartialCountAfterAnElection(t *testing.T) {
-	for _, tenths := range []time.Duration{6, 10} { // Of its time.
-		var election sync.Once
-		c := open(t, func(d *frontend) {
-			d.budget = time.Second
-			d.fake.before = func(req wire.Request, _ time.Duration) error {
-				if req.Op == wire.Scan {
-					election.Do(func() { time.Sleep(d.budget * tenths / 10) })
+	bubble.Test(t, func(t *testing.T) {
+		for _, tenths := range []time.Duration{6, 10} { // Of its time.
+			var election sync.Once
+			var elected time.Time
+			c := open(t, func(d *frontend) {
+				d.budget = time.Second
+				d.fake.before = func(req wire.Request, _ time.Duration) error {
+					if req.Op == wire.Scan {
+						election.Do(func() { elected = time.Now().Add(d.budget * tenths / 10) })
+						time.Sleep(time.Until(elected))
+					}
+					return nil
 				}
-				return nil
+			}).dial()
+			c.script("MSET a 1 b 2 c 3 d 4 e 5 => OK")
+			c.send("DBSIZE")
+			if got := c.reply(); got != "5" && got != "-TRYAGAIN" {
+				t.Errorf("DBSIZE of 5 keys is %s", got)
 			}
-		}).dial()
-		c.script("MSET a 1 b 2 c 3 d 4 e 5 => OK")
-		c.send("DBSIZE")
-		if got := c.reply(); got != "5" && got != "-TRYAGAIN" {
-			t.Errorf("DBSIZE of 5 keys is %s", got)
 		}
-	}
+	})
 }
 
 func TestDBSizeCountsASmallDatabaseInVeryManyRanges(t *testing.T) {
-	c := open(t, func(d *frontend) {
-		d.budget, d.fake.data = time.Second, map[string][]byte{}
-		for i := range 100 {
-			d.fake.data[strconv.Itoa(i)] = nil
+	bubble.Test(t, func(t *testing.T) {
+		c := open(t, func(d *frontend) {
+			d.budget, d.fake.data = time.Second, map[string][]byte{}
+			for i := range 100 {
+				d.fake.data[strconv.Itoa(i)] = nil
+			}
+			d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget / 40); return nil } // A page stands for a hundred ranges.
+		}).dial()
+		c.send("DBSIZE")
+		if got := c.reply(); got != "100" {
+			t.Errorf("DBSIZE of 100 keys is %s", got)
 		}
-		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget / 40); return nil } // A page stands for a hundred ranges.
-	}).dial()
-	c.send("DBSIZE")
-	if got := c.reply(); got != "100" {
-		t.Errorf("DBSIZE of 100 keys is %s", got)
-	}
+	})
 }
 
 func TestDBSizeGivesNoEstimateForACountThatIsTooSlow(t *testing.T) {
-	open(t, func(d *frontend) {
-		d.budget, d.fake.estimate = 100*time.Millisecond, 7
-		d.fake.data = map[string][]byte{"a": nil, "b": nil, "c": nil}
-		d.fake.before = func(_ wire.Request, timeout time.Duration) error { time.Sleep(timeout); return nil }
-	}).dial().script("DBSIZE => -TRYAGAIN")
-	open(t, func(d *frontend) { // Here no page is slow.
-		d.budget, d.fake.data = 200*time.Millisecond, numberedKeys(1000)
-		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget / 20); return nil }
-	}).dial().script("DBSIZE => -TRYAGAIN")
+	bubble.Test(t, func(t *testing.T) {
+		open(t, func(d *frontend) {
+			d.budget, d.fake.estimate = 100*time.Millisecond, 7
+			d.fake.data = map[string][]byte{"a": nil, "b": nil, "c": nil}
+			d.fake.before = func(_ wire.Request, timeout time.Duration) error { time.Sleep(timeout); return nil }
+		}).dial().script("DBSIZE => -TRYAGAIN")
+		open(t, func(d *frontend) { // Here no page is slow.
+			d.budget, d.fake.data = 200*time.Millisecond, numberedKeys(1000)
+			d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget / 20); return nil }
+		}).dial().script("DBSIZE => -TRYAGAIN")
+	})
 }
 
 func TestDBSizeCountsAFewVeryLargeValues(t *testing.T) {
-	var link sync.Mutex
-	c := open(t, func(d *frontend) {
-		d.budget, d.fake.data = 200*time.Millisecond, numberedKeys(100)
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			if req.Options.Has(wire.KeysOnly) {
-				return req.CheckSizes()
+	bubble.Test(t, func(t *testing.T) {
+		link := make(chan bool, 1)
+		c := open(t, func(d *frontend) {
+			d.budget, d.fake.data = 200*time.Millisecond, numberedKeys(100)
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if req.Options.Has(wire.KeysOnly) {
+					return req.CheckSizes()
+				}
+				link <- true // A page of values takes the whole link for a while.
+				defer func() { <-link }()
+				time.Sleep(d.budget / 20)
+				return nil
 			}
-			link.Lock() // A page of values takes the whole link for a while.
-			defer link.Unlock()
-			time.Sleep(d.budget / 20)
-			return nil
+		}).dial()
+		c.send("DBSIZE")
+		if got := c.reply(); got != "100" {
+			t.Errorf("DBSIZE of 100 keys is %s", got)
 		}
-	}).dial()
-	c.send("DBSIZE")
-	if got := c.reply(); got != "100" {
-		t.Errorf("DBSIZE of 100 keys is %s", got)
-	}
+	})
 }
 
 func TestDBSizeFailsIfOneStretchDoes(t *testing.T) {
-	open(t, func(d *frontend) {
-		d.fake.data = numberedKeys(100)
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			if string(req.Key) <= "50" && "50" < string(req.End) {
-				return errors.New("no leader")
+	bubble.Test(t, func(t *testing.T) {
+		open(t, func(d *frontend) {
+			d.fake.data = numberedKeys(100)
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if string(req.Key) <= "50" && "50" < string(req.End) {
+					return errors.New("no leader")
+				}
+				return nil
 			}
-			return nil
-		}
-	}).dial().script("DBSIZE => -TRYAGAIN")
+		}).dial().script("DBSIZE => -TRYAGAIN")
+	})
 }
 
 func TestCountsShareTheirTurns(t *testing.T) {
-	const counts = 8
-	var reading atomic.Int32
-	d := open(t, func(d *frontend) {
-		d.budget, d.fake.data = time.Minute, numberedKeys(100)
-		d.fake.before = func(wire.Request, time.Duration) error {
-			defer reading.Add(-1)
-			if n := reading.Add(1); n > counts+countingTurns {
-				t.Errorf("%d counts read %d pages at once", counts, n)
+	bubble.Test(t, func(t *testing.T) {
+		const counts = 8
+		var reading atomic.Int32
+		d := open(t, func(d *frontend) {
+			d.budget, d.fake.data = time.Minute, numberedKeys(100)
+			d.fake.before = func(wire.Request, time.Duration) error {
+				defer reading.Add(-1)
+				if n := reading.Add(1); n > counts+countingTurns {
+					t.Errorf("%d counts read %d pages at once", counts, n)
+				}
+				time.Sleep(5 * time.Millisecond)
+				return nil
 			}
-			time.Sleep(5 * time.Millisecond)
-			return nil
+		})
+		c := d.dial()
+		c.send(slices.Repeat([]string{"DBSIZE"}, counts)...)
+		for range counts {
+			c.expect("100")
+		}
+		if held := len(d.counting); held > 0 {
+			t.Errorf("%d turns were not given back", held)
 		}
 	})
-	c := d.dial()
-	c.send(slices.Repeat([]string{"DBSIZE"}, counts)...)
-	for range counts {
-		c.expect("100")
-	}
-	if held := len(d.counting); held > 0 {
-		t.Errorf("%d turns were not given back", held)
-	}
 }
 
 func numberedKeys(n int) map[string][]byte {

@@ -83,9 +83,11 @@ type pipe struct {
 	mu       sync.Mutex
 	changed  *sync.Cond
 	pieces   []piece
-	deadline time.Time // The reader's.
-	unread   bool      // The reader has closed its end.
-	ended    bool      // The writer has.
+	taken    uint64
+	deadline time.Time   // The reader's.
+	alarm    *time.Timer // Rings then.
+	unread   bool        // The reader has closed its end.
+	ended    bool        // The writer has.
 }
 
 // A piece without data is the end of the stream.
@@ -94,9 +96,12 @@ type piece struct {
 	due  time.Time
 }
 
+func (p piece) arrived() bool { return time.Until(p.due) <= 0 }
+
 func newPipe() *pipe {
 	p := new(pipe)
 	p.changed = sync.NewCond(&p.mu)
+	p.alarm = time.AfterFunc(0, p.wake)
 	return p
 }
 
@@ -118,7 +123,7 @@ func (p *pipe) send(data []byte) error {
 	return nil
 }
 
-func (p *pipe) arrived() bool { return len(p.pieces) > 0 && time.Until(p.pieces[0].due) <= 0 }
+func (p *pipe) arrived() bool { return len(p.pieces) > 0 && p.pieces[0].arrived() }
 
 func (p *pipe) read(b []byte) (int, error) {
 	p.mu.Lock()
@@ -146,6 +151,7 @@ func (p *pipe) take(b []byte) (n int) {
 			p.pieces = p.pieces[1:]
 		}
 	}
+	p.taken += uint64(n)
 	return n
 }
 
@@ -168,9 +174,6 @@ func (c *conn) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// Offer is a write that does not wait, as a rawio.Conn has.
-func (c *conn) Offer(b []byte) (int, error) { return c.Write(b) }
-
 func (c *conn) Close() error {
 	c.in.mu.Lock()
 	c.in.unread = true
@@ -186,8 +189,30 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 	c.in.mu.Lock()
 	defer c.in.mu.Unlock()
 	c.in.deadline = t
-	if !t.IsZero() {
-		time.AfterFunc(time.Until(t), c.in.wake)
-	}
+	c.in.alarm.Reset(time.Until(t))
 	return nil
+}
+
+// The rest are those of a rawio.Conn.
+
+func (c *conn) Offer(b []byte) (int, error) { return c.Write(b) }
+func (c *conn) CloseWrite() error           { return c.out.send(nil) }
+func (c *conn) Unanswered() time.Duration   { return 0 }
+func (c *conn) Taken() uint64               { return c.in.taken }
+
+func (c *conn) Input() (arrived, unread uint64) {
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	for _, p := range c.in.pieces {
+		if p.arrived() {
+			unread += uint64(len(p.data))
+		}
+	}
+	return c.in.taken + unread, unread
+}
+
+func (c *conn) PeerClosed() bool {
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	return c.in.ended && c.in.pieces[len(c.in.pieces)-1].arrived()
 }
