@@ -25,6 +25,7 @@ type testNode struct {
 	peer     ranges.NodeID
 	peerAddr atomic.Value
 	unread   atomic.Int32 // A lane that it does not read, or zero.
+	steady   atomic.Bool  // Its connections do not time out.
 
 	raft, heartbeats chan wire.Message
 	unreachable      chan ranges.NodeID
@@ -44,7 +45,7 @@ func startNode(t *testing.T, id ranges.NodeID, server *Server, adjust func(*Peer
 		raft: make(chan wire.Message, 1000), heartbeats: make(chan wire.Message, 1000), unreachable: make(chan ranges.NodeID, 1000),
 	}
 	cfg := PeerConfig{
-		Self: Identity{Cluster: 7, Node: id}, Poller: poller, Post: n.post, Wake: func() {},
+		Self: Identity{Cluster: 7, Node: id}, Poller: poller, Post: n.post, Wake: func() {}, Dialer: patientDialer,
 		Address: func(ranges.NodeID) (string, bool) {
 			addr, ok := n.peerAddr.Load().(string)
 			return addr, ok
@@ -86,9 +87,12 @@ func startPair(t *testing.T, serving *tls.Config, adjust func(*PeerConfig)) (one
 }
 
 // startSteadyPair is for tests of one lasting connection. The nodes send no heartbeats,
-// so they would otherwise replace it whenever a busy machine left it quiet for a second.
+// so they would otherwise replace it whenever a busy machine left it quiet for a second, or full for two.
 func startSteadyPair(t *testing.T, config *tls.Config) (one, two *testNode) {
-	return startPair(t, config, func(cfg *PeerConfig) { cfg.TLS, cfg.suspectAfter = config, time.Hour })
+	one, two = startPair(t, config, func(cfg *PeerConfig) { cfg.TLS, cfg.suspectAfter = config, time.Hour })
+	one.steady.Store(true)
+	two.steady.Store(true)
+	return one, two
 }
 
 func (n *testNode) find(peer *testNode) { n.peerAddr.Store(peer.server.listener.Addr().String()) }
@@ -106,6 +110,11 @@ func (n *testNode) run(ctx context.Context, poller *poll.Poller) {
 		n.mu.Unlock()
 		for _, f := range posted {
 			f()
+		}
+		if n.steady.Load() {
+			for fd := range n.watched {
+				_ = setAckTimeout(fd, time.Hour)
+			}
 		}
 		n.Flush()
 	}

@@ -217,6 +217,7 @@ func TestManyLargeReadsAreSlowedNotRefused(t *testing.T) {
 func TestClientsThatDoNotReadAreBoundedAndDropped(t *testing.T) {
 	d := open(t, func(d *frontend) {
 		d.Quota, d.stall = withBytes(8<<20), time.Second
+		d.budget = time.Minute // Or a late accept could pass for a long pause.
 		d.fake.data["big"] = make([]byte, wire.MaxValueBytes)
 	})
 	for range 20 {
