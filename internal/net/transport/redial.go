@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -24,6 +25,7 @@ const (
 type dialer struct {
 	cancel context.CancelFunc
 	redial wake.Signal
+	wanted atomic.Bool // Since its last turn, the link has had something to send, or the peer has dialed.
 
 	failures int  // In a row, counting the connections that have just broken. It belongs to the goroutine.
 	refused  bool // So does this: the last dial reached a node that is starting, or that will not have this one.
@@ -32,6 +34,7 @@ type dialer struct {
 // hurry and stop do nothing to a nil dialer.
 func (d *dialer) hurry() {
 	if d != nil {
+		d.wanted.Store(true)
 		d.redial.Raise()
 	}
 }
@@ -42,7 +45,12 @@ func (d *dialer) stop() {
 	}
 }
 
-func (l *link) dial() { l.dialAfter(nil) }
+func (l *link) dial() {
+	if l.dialer != nil {
+		l.dialer.wanted.Store(true)
+	}
+	l.dialAfter(nil)
+}
 
 // dialAfter starts to dial unless that is under way. broken is why the last connection ended.
 func (l *link) dialAfter(broken error) {
@@ -51,6 +59,7 @@ func (l *link) dialAfter(broken error) {
 	}
 	ctx, cancel := context.WithCancel(l.peers.ctx)
 	d := &dialer{cancel: cancel, redial: wake.NewSignal()}
+	d.wanted.Store(broken == nil)
 	if broken != nil {
 		d.failures = max(1, l.flaps)
 	}
@@ -81,6 +90,10 @@ func (l *link) keepDialing(ctx context.Context, d *dialer, broken error) bool {
 	}
 	for dials := 0; dials < maxDials; dials++ {
 		l.awaitTurn(ctx, d, price)
+		if !d.wanted.Swap(false) && l.toFormerPeer() {
+			d.failures, price = d.failures+1, 0
+			continue
+		}
 		began := time.Now()
 		err := l.connectAlone(ctx)
 		if err == nil && complained {
@@ -100,6 +113,13 @@ func (l *link) keepDialing(ctx context.Context, d *dialer, broken error) bool {
 		}
 	}
 	return false
+}
+
+// toFormerPeer reports whether this node has stopped sending the other heartbeats. Moves leave it linked
+// with most of a large cluster, and all of those would otherwise keep dialing each node that dies.
+func (l *link) toFormerPeer() bool {
+	at := clock.Time(l.peers.link(linkID{l.to, wire.LaneHeartbeat}).beatAt.Load())
+	return at != 0 && clock.Now().Sub(at) >= l.suspectAfter()
 }
 
 // awaitTurn waits for a pause, and then for the budget. Both end once the peer has dialed this node, for which it has paid.
