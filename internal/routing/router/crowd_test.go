@@ -2,9 +2,10 @@ package router
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"testing"
+	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router/routertest"
 )
@@ -25,39 +26,43 @@ func TestMostRoutesJoinTheIndexWithoutAnAllocation(t *testing.T) {
 }
 
 func TestANewClientLearnsItsRoutesInFewLookups(t *testing.T) {
-	const least = 20
-	c, keys := routertest.New(t, 3), numberedKeys(least*routesPerLookup)
-	c.Split(keys...)
-	r := New(Config{Seeds: c.Addrs(1)})
-	defer r.Close()
-	lookups := 0
-	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(keys)) {
-		key := []byte(keys[i])
-		if r.lookups.known(wire.Locate{Key: key}) == nil {
-			lookups++
+	bubble.Test(t, func(t *testing.T) {
+		const least = 20
+		c, keys := routertest.New(t, 3), numberedKeys(least*routesPerLookup)
+		c.Split(keys...)
+		r := New(Config{Seeds: c.Addrs(1), Dialer: bubble.Dial})
+		defer r.Close()
+		lookups := 0
+		for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(keys)) {
+			key := []byte(keys[i])
+			if r.lookups.known(wire.Locate{Key: key}) == nil {
+				lookups++
+			}
+			for !r.lookups.lookUp(gap{}, key, false) || len(r.lookups.narrow) > 0 {
+				time.Sleep(time.Millisecond)
+			}
 		}
-		for !r.lookups.lookUp(gap{}, key, false) || len(r.lookups.narrow) > 0 {
-			runtime.Gosched()
+		_, locates := c.Seen()
+		t.Logf("calls waited for %d lookups of %d", lookups, locates)
+		if lookups > 2*least {
+			t.Errorf("calls waited for %d lookups, where %d would bring all routes", lookups, least)
 		}
-	}
-	_, locates := c.Seen()
-	t.Logf("calls waited for %d lookups of %d", lookups, locates)
-	if lookups > 2*least {
-		t.Errorf("calls waited for %d lookups, where %d would bring all routes", lookups, least)
-	}
+	})
 }
 
 func TestAClientKeepsOneConnectionToANodeThatIsItsSeed(t *testing.T) {
-	c := routertest.New(t, 3)
-	r := New(Config{Seeds: c.Addrs(1)})
-	defer r.Close()
-	mustDo(t, r, increment("k"))
-	shared := r.nodes.seeds[0].conn.Load()
-	if r.nodes.get(1).conn.Load() != shared {
-		t.Error("the node was dialed again")
-	}
-	shared.Close()
-	if got := mustDo(t, r, increment("k")).Number; got != 2 {
-		t.Errorf("the second increment gave %d", got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		c := routertest.New(t, 3)
+		r := New(Config{Seeds: c.Addrs(1), Dialer: bubble.Dial})
+		defer r.Close()
+		mustDo(t, r, increment("k"))
+		shared := r.nodes.seeds[0].conn.Load()
+		if r.nodes.get(1).conn.Load() != shared {
+			t.Error("the node was dialed again")
+		}
+		shared.Close()
+		if got := mustDo(t, r, increment("k")).Number; got != 2 {
+			t.Errorf("the second increment gave %d", got)
+		}
+	})
 }
