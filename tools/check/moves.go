@@ -278,11 +278,13 @@ func hotRangeMoves(r *run) {
 	r.note("flood: %d served, %d refused, %d in doubt", f.served.Load(), f.refused.Load(), f.unknown.Load())
 }
 
-func majorityNeedsASnapshot(r *run) { r.needSnapshots(20, 40, 60) }
-func majorityNeedsSnapshots(r *run) { r.needSnapshots(10, 30, 50, 70, 90) }
+func majorityNeedsASnapshot(r *run) { r.needSnapshots(false, 20, 40, 60) }
+func majorityNeedsSnapshots(r *run) { r.needSnapshots(false, 10, 30, 50, 70, 90) }
+func readyAfterSnapshots(r *run)    { r.needSnapshots(true, 10, 30, 50, 70, 90) }
 
-// needSnapshots lets C fall behind the log in some ranges of 230 MiB. It returns, and then A is killed. C's link carries 1 Gbit/s.
-func (r *run) needSnapshots(large ...int) {
+// needSnapshots lets C fall behind the log in some ranges of 230 MiB. It returns, and A is killed at once, or when C is ready.
+// C's link carries 1 Gbit/s.
+func (r *run) needSnapshots(onceReady bool, large ...int) {
 	r.found(3)
 	r.do("set", "log-retention", "64MiB")
 	r.startLoad()
@@ -291,13 +293,17 @@ func (r *run) needSnapshots(large ...int) {
 	for _, b := range large {
 		r.stuff(b, 0, 230)
 	}
-	time.Sleep(3 * time.Second)
+	turnLogOver(r, 0, 230*len(large))
 	unlimit := r.filter(packets(r.without(c), []*node{c}, "jump gigabit"))
 	span := r.phase("C is back and A is dead", func() {
-		c.start()
-		c.awaitReady()
+		startBehind(r, c)
+		if onceReady {
+			c.awaitReady()
+		}
 		revive := r.inflict(crash, a)
+		before := c.metric("drover_snapshot_received_bytes_total")
 		time.Sleep(20 * time.Second)
+		r.expect(onceReady || c.metric("drover_snapshot_received_bytes_total") > before+200<<20, "the scenario missed its aim: no large snapshot came while A was dead")
 		revive()
 	})
 	r.expectStalls("the small ranges alone", span, 5*time.Second, large...)

@@ -26,8 +26,8 @@ func TestEveryPromiseHasAScenarioAndEveryScenarioAnAim(t *testing.T) {
 		}
 	}
 	listed := promises()
-	if len(listed) != 85 {
-		t.Errorf("the list is frozen at 85 promises, and has %d", len(listed))
+	if len(listed) != 86 {
+		t.Errorf("the list is frozen at 86 promises, and has %d", len(listed))
 	}
 	for _, id := range listed {
 		if !slices.Contains(checked, id) {

@@ -43,10 +43,19 @@ func spoilAWatch(r *run, db *client.Client, n *node) bool {
 	key := keyIn(rand.N(buckets), fmt.Sprint("watch/", rand.N(10), "/", valuesWritten.Add(1)))
 	// The first value is from before the WATCH, and an empty one deletes.
 	values := [][]string{{"a", "a"}, {"a", "b", "a"}, {"", "a", ""}, {"a", "", "a"}}[rand.N(4)]
+	// The record's model needs each value to be written once. So it gets only the last confirmed write, and one that failed after it.
+	var last []history.Op
+	defer func() { r.record(last...) }()
+	unrecorded := &run{began: r.began}
 	for i, value := range values {
-		if r.call(db, history.Op{Kind: history.Put, Key: key, Value: value}).Outcome != history.Done {
+		op := unrecorded.call(db, history.Op{Kind: history.Put, Key: key, Value: value})
+		if op.Outcome != history.Done {
+			if i == 0 || value != values[i-1] {
+				last = append(last, op)
+			}
 			return false
 		}
+		last = []history.Op{op}
 		if i == 0 {
 			if _, err := conn.ask("WATCH", key); err != nil {
 				return false
