@@ -142,6 +142,7 @@ Written by `go run ./tools/journal`.
 - [Winning back the CPU](measurements/cpu-budget.md)
 - [Where the CPU went](measurements/cpu.md)
 - [Comparing with etcd](measurements/etcd.md)
+- [Every scenario of the check from outside, on 0.3.0](measurements/final-check-of-0.3.0.md)
 - [The first runs of `crowd` and `zones`](measurements/first-crowd-and-zones.md)
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
 - [The reference case on 80 cloud VMs of 4 cores](measurements/full-on-four-cores.md)
@@ -181,6 +182,7 @@ Written by `go run ./tools/journal`.
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
+- [A range whose majority needs a voter that is far behind in the log is down until that has caught up](bugs/majority-waits-for-a-backlog.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
