@@ -59,7 +59,10 @@ func (m *machine) encodeTable(out *text, t *lua.LTable, depth int) {
 	keys, indexes, last := 0, 0, 0
 	m.work(stepsPerLook / 16) // It may have a long array with nothing in it.
 	t.ForEach(func(key, _ lua.LValue) {
-		keys, indexes, last = keys+1, indexes+min(indexOf(key), 1), max(last, indexOf(key))
+		keys++
+		if n, _ := key.(lua.LNumber); n >= 1 && float64(n) == math.Floor(float64(n)) {
+			indexes, last = indexes+1, max(last, int(min(n, math.MaxInt32)))
+		}
 	})
 	switch isArray := keys > 0 && indexes == keys; {
 	case depth > maxDepth:
@@ -69,7 +72,7 @@ func (m *machine) encodeTable(out *text, t *lua.LTable, depth int) {
 	case isArray:
 		for i := range last {
 			out.add("[,"[min(i, 1):][:1])
-			m.encode(out, t.RawGetInt(i+1), depth)
+			m.encode(out, itemOf(t, i+1), depth)
 		}
 		out.add("]")
 	default:

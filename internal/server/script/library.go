@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sort"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -16,13 +15,13 @@ const maxStack = 1 << 15
 func newMachine() *machine {
 	l := lua.NewState(lua.Options{SkipOpenLibs: true, CallStackSize: 200, RegistrySize: 256, RegistryGrowStep: 1024, RegistryMaxSize: maxStack})
 	m := &machine{Context: context.Background(), l: l, globals: l.NewTable(), frozen: map[*lua.LTable]bool{}, null: l.NewUserData()}
-	for _, open := range []lua.LGFunction{lua.OpenBase, lua.OpenTable, lua.OpenString, lua.OpenMath} {
+	for _, open := range []lua.LGFunction{lua.OpenBase, lua.OpenString, lua.OpenMath} {
 		l.Push(l.NewFunction(open))
 		l.Call(0, 0)
 	}
 	m.ops = m.newOps()
 	m.openBase(l.G.Global)
-	m.openTables(l.GetGlobal("table").(*lua.LTable))
+	m.openTables()
 	m.openStrings(l.GetGlobal("string").(*lua.LTable))
 	m.openMath(l.GetGlobal("math").(*lua.LTable))
 	m.openRedis()
@@ -69,11 +68,14 @@ func (m *machine) owning(f lua.LGFunction) lua.LGFunction {
 
 // openBase leaves out all that loads code, which would not be rewritten, and all that prints or reaches an environment.
 func (m *machine) openBase(base *lua.LTable) {
-	for name := range strings.FieldsSeq("error getmetatable ipairs next pairs rawequal rawget select type _VERSION") {
+	for name := range strings.FieldsSeq("error getmetatable rawequal rawget select type _VERSION") {
 		m.globals.RawSetString(name, base.RawGetString(name))
 	}
 	m.l.SetFuncs(m.globals, map[string]lua.LGFunction{
 		"setmetatable": m.owning(original(base, "setmetatable")),
+		"next":         next,
+		"pairs":        m.iterating(next, lua.LNil),
+		"ipairs":       m.iterating(nextItem, lua.LNumber(0)),
 		"tonumber":     toNumber,
 		"pcall":        m.protectedCall,
 		"unpack":       m.unpack,
@@ -152,97 +154,6 @@ func raisedBy(err error) lua.LValue {
 	return lua.LString(err.Error())
 }
 
-func (m *machine) unpack(l *lua.LState) int {
-	t := l.CheckTable(1)
-	first, last := intAt(l, 2, 1), intAt(l, 3, t.Len())
-	if last-first >= maxStack/2 {
-		l.RaiseError("too many results to unpack")
-	}
-	for i := first; i <= last; i++ {
-		l.Push(t.RawGet(lua.LNumber(i)))
-	}
-	m.work(max(last-first, 0))
-	return max(last-first+1, 0)
-}
-
-func (m *machine) openTables(module *lua.LTable) {
-	m.module("table", map[string]lua.LGFunction{
-		"getn": original(module, "getn"),
-		"maxn": func(l *lua.LState) int {
-			var highest lua.LNumber
-			l.CheckTable(1).ForEach(func(key, _ lua.LValue) {
-				n, _ := key.(lua.LNumber)
-				highest = max(highest, n)
-			})
-			m.work(stepsPerLook)
-			return push(l, highest)
-		},
-		"sort": m.owning(m.sort),
-		"insert": m.owning(func(l *lua.LState) int {
-			t, value := l.CheckTable(1), l.CheckAny(max(l.GetTop(), 2))
-			end := t.Len() + 1
-			at := end
-			if l.GetTop() > 2 {
-				at = intAt(l, 2, end)
-			}
-			for i := end; i > max(at, 0); i-- {
-				m.work(1)
-				m.rawSet(t, lua.LNumber(i), t.RawGetInt(i-1))
-			}
-			m.rawSet(t, lua.LNumber(at), value)
-			return 0
-		}),
-		"remove": m.owning(func(l *lua.LState) int {
-			t := l.CheckTable(1)
-			length := t.Len()
-			at := intAt(l, 2, length)
-			if at < 1 || at > length {
-				return 0
-			}
-			m.work((length - at) / 64)
-			return push(l, t.Remove(at))
-		}),
-		"concat": func(l *lua.LState) int {
-			t, out := l.CheckTable(1), text{m: m}
-			separator, _ := textOf(l.Get(2))
-			for i, last := intAt(l, 3, 1), intAt(l, 4, t.Len()); i <= last; i++ {
-				item, ok := textOf(t.RawGet(lua.LNumber(i)))
-				if !ok {
-					l.RaiseError("invalid value (at index %d) in table for 'concat'", i)
-				}
-				out.add(item)
-				if i < last {
-					out.add(separator)
-				}
-			}
-			return push(l, out.value())
-		},
-	})
-}
-
-func (m *machine) sort(l *lua.LState) int {
-	t, before := l.CheckTable(1), l.OptFunction(2, nil)
-	m.spend(t.Len() * valueBytes / 2)
-	items := make([]lua.LValue, t.Len())
-	for i := range items {
-		items[i] = t.RawGetInt(i + 1)
-	}
-	sort.Slice(items, func(i, j int) bool {
-		m.work(m.instructionSteps())
-		if before == nil {
-			return l.LessThan(items[i], items[j])
-		}
-		push(l, before, items[i], items[j])
-		l.Call(2, 1)
-		defer l.Pop(1)
-		return l.ToBool(-1)
-	})
-	for i, item := range items {
-		t.RawSetInt(i+1, item)
-	}
-	return 0
-}
-
 func (m *machine) openMath(module *lua.LTable) {
 	functions := map[string]lua.LGFunction{}
 	module.ForEach(func(name, value lua.LValue) {
@@ -256,6 +167,7 @@ func (m *machine) openMath(module *lua.LTable) {
 		}
 	})
 	functions["randomseed"] = func(*lua.LState) int { return 0 } // The library's would seed the whole process's generator.
+	functions["mod"] = functions["fmod"]
 	t := m.module("math", functions)
 	t.RawSetString("pi", lua.LNumber(math.Pi))
 	t.RawSetString("huge", lua.LNumber(math.Inf(1)))

@@ -81,6 +81,12 @@ func intAt(l *lua.LState, i, otherwise int) int {
 	return 0
 }
 
+// neededInt is intAt for one that may not.
+func neededInt(l *lua.LState, i int) int {
+	numberAt(l, i)
+	return intAt(l, i, 0)
+}
+
 func toNumber(l *lua.LState) int {
 	n, ok := numberOf(l.CheckAny(1))
 	if base := intAt(l, 2, 10); base != 10 {

@@ -15,7 +15,7 @@ const (
 
 func (m *machine) newOps() []lua.LValue {
 	var ops []lua.LValue
-	for _, op := range []lua.LGFunction{m.concat, m.set, m.key, m.made, modulo, number} {
+	for _, op := range []lua.LGFunction{m.concat, m.set, m.key, m.made, modulo, number, m.length} {
 		ops = append(ops, m.l.NewFunction(op))
 	}
 	return ops
@@ -39,6 +39,17 @@ func modulo(l *lua.LState) int {
 		return push(l, a-lua.LNumber(math.Floor(float64(a/b))*float64(b)))
 	}
 	return byMetatable(l, "__mod", "perform arithmetic on", aIsNumber)
+}
+
+func (m *machine) length(l *lua.LState) int {
+	switch v := l.Get(1).(type) {
+	case lua.LString:
+		return push(l, lua.LNumber(len(v)))
+	case *lua.LTable:
+		return push(l, lua.LNumber(m.lengthOf(v)))
+	}
+	l.RaiseError("attempt to get length of a %v value", l.Get(1).Type())
+	return 0
 }
 
 // byMetatable leaves an operator to the handler of either operand.
@@ -102,6 +113,9 @@ func (m *machine) rawSet(t *lua.LTable, key, value lua.LValue) {
 	case i > 0:
 		m.work(i / 64)
 		m.spend(max(i-t.MaxN(), 1)*valueBytes + m.firstKey(t))
+		if i > t.MaxN()+1 && value != lua.LNil {
+			m.markSparse(t)
+		}
 	default:
 		m.spend(fieldBytes + m.firstKey(t))
 	}
@@ -132,6 +146,9 @@ func (m *machine) made(l *lua.LState) int {
 		m.spend((1+l.ToInt(2))*fieldBytes + min(more, 1)*firstBytes/4 + more*valueBytes)
 		for i := 1; i <= more; i++ {
 			v.RawSetInt(items+i, l.Get(3+i))
+		}
+		if v.Len() > items+more {
+			m.markSparse(v)
 		}
 	case *lua.LFunction:
 		m.spend(fieldBytes + 2*valueBytes*len(v.Upvalues))

@@ -217,13 +217,13 @@ func (m *machine) appendList(b []byte, t *lua.LTable, depth int) []byte {
 		return m.appendKeys(b, '~', members, depth)
 	}
 	n := 0
-	for t.RawGetInt(n+1) != lua.LNil {
+	for itemOf(t, n+1) != lua.LNil {
 		n++
 	}
 	m.spend(valueBytes)
 	b = appendLine(b, '*', strconv.Itoa(n))
 	for i := range n {
-		b = m.appendReply(b, t.RawGetInt(i+1), depth)
+		b = m.appendReply(b, itemOf(t, i+1), depth)
 	}
 	return b
 }

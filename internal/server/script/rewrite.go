@@ -9,7 +9,7 @@ import (
 )
 
 // The names of machine.ops, in their order. No script can spell them.
-const opConcat, opSet, opKey, opMade, opModulo, opNumber = "(concat)", "(set)", "(key)", "(made)", "(modulo)", "(number)"
+const opConcat, opSet, opKey, opMade, opModulo, opNumber, opLength = "(concat)", "(set)", "(key)", "(made)", "(modulo)", "(number)", "(length)"
 
 // maxDepth bounds the recursion of the compiler, and of all else that follows a script's nesting.
 const maxDepth = 500
@@ -23,12 +23,13 @@ const maxDepth = 500
 //	function() end      (made)(function() end)
 //	a + 1               (number)(a) + 1
 //	a % 2               (modulo)((number)(a), 2)
+//	#t                  (length)(t)
 //
 // It also avoids the forms that the library compiles wrongly: see assignment, table, iteration, padded and closing.
 func rewrite(chunk []ast.Stmt) []ast.Stmt {
 	script := &ast.FunctionExpr{ParList: &ast.ParList{HasVargs: true}, Stmts: new(rewriter).block(chunk)}
 	return []ast.Stmt{
-		&ast.LocalAssignStmt{Names: []string{opConcat, opSet, opKey, opMade, opModulo, opNumber}, Exprs: []ast.Expr{&ast.Comma3Expr{}}},
+		&ast.LocalAssignStmt{Names: []string{opConcat, opSet, opKey, opMade, opModulo, opNumber, opLength}, Exprs: []ast.Expr{&ast.Comma3Expr{}}},
 		&ast.ReturnStmt{Exprs: []ast.Expr{script}},
 	}
 }
@@ -266,7 +267,7 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 	case *ast.UnaryNotOpExpr:
 		e.Expr = r.expr(e.Expr)
 	case *ast.UnaryLenOpExpr:
-		e.Expr = r.expr(e.Expr)
+		return call(opLength, r.expr(e.Expr))
 	}
 	return expr
 }

@@ -4,7 +4,7 @@
 // of time and memory. The library counts neither memory nor the work of its own functions. So:
 //
 //	rewrite.go   turns every operation of the language that allocates into a call that pays for it; ops.go has those
-//	library.go   offers only such functions as are bounded or pay; strings.go, pattern.go and json.go replace the rest
+//	library.go   offers only such functions as are bounded or pay; tables.go, strings.go, pattern.go and json.go replace the rest
 //	number.go    reads and writes numbers as Lua 5.1 does
 //	redis.go     converts between Lua's values and Redis's replies
 package script
@@ -44,7 +44,7 @@ var ErrLimit = errors.New("the script was stopped, and has changed nothing")
 
 func init() {
 	lua.CompatVarArg = false    // Each call would make a table that nobody pays for.
-	lua.MaxArrayIndex = 1 << 20 // A table is filled up to any index below this.
+	lua.MaxArrayIndex = 1 << 14 // A table is filled up to any index below this, and scripts use IDs as keys.
 }
 
 // A Script is compiled source. It is safe for concurrent use.
@@ -112,6 +112,7 @@ type machine struct {
 type run struct {
 	Env
 	grown          map[*lua.LTable]bool // Those that have paid firstBytes.
+	sparse         map[*lua.LTable]bool // Those that have been given an item behind a gap.
 	steps, looks   int
 	bytes, granted int
 	largest        int // None of its strings is longer.

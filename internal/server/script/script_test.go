@@ -84,10 +84,15 @@ func TestAScriptThatTakesTooMuchMemoryIsStopped(t *testing.T) {
 		loop + "t = {a = t} end",
 		loop + "local u = {} u.a, u[1], u[0.5] = t, 1, 1 t = u end",
 		loop + "t = {t, [1e6] = 1} end",
+		loop + "t = {t, [16000] = 1} end",
 		loop + "t = {t} t[1e6] = 1 end",
+		loop + "t = {t} t[16000] = 1 end",
 		loop + "t = {t} rawset(t, 1e6, 1) end",
+		loop + "t = {t} rawset(t, 16000, 1) end",
 		loop + "t = {t} table.insert(t, 1e6, 1) end",
+		loop + "t = {t} table.insert(t, 16000, 1) end",
 		loop + "t = {t} setmetatable({}, {__newindex = t})[1e6] = 1 end",
+		loop + "t = {t} setmetatable({}, {__newindex = t})[16000] = 1 end",
 		loop + "t = {t, big:byte(1, 1e4)} end",
 		loop + "local u = t t = function() return u end end",
 		loop + "t[i] = big:upper() end",
@@ -132,5 +137,34 @@ func TestAScriptReachesNothingThatOutlastsIt(t *testing.T) {
 	}
 	if reply, _ := runWith(t, new(host), `return {err = 'a\r\n+OK'}`); reply != "-a  +OK\r\n" {
 		t.Errorf("an error with a line end is sent as %q", reply)
+	}
+}
+
+// The replies are those of Redis 7.0.15.
+func TestTablesAndFunctionsAreThoseOfLua(t *testing.T) {
+	const long = "local t = {} for i = 1, 20000 do t[#t + 1] = i end "
+	for source, want := range map[string]string{
+		"local t = {'a', 'b'} t[100] = 'c' return #t":                             ":2",
+		"return #{[7] = 1}":                                                       ":0",
+		"return #{1, nil, 3}":                                                     ":3",
+		"local t = {} for i = 9, 1, -1 do t[i] = i end return #t":                 ":9",
+		"local t = {} t[100] = 1 table.insert(t, 5) return t[1]":                  ":5",
+		"local t = {1, 2, 3} t[10] = 7 table.remove(t, 1) return t[10] * 10 + #t": ":72",
+		"return #setmetatable({}, {__len = function() return 9 end})":             ":0",
+		"for i = 1, 3 do local seen = {} seen[999999] = true end return 1":        ":1",
+		"local t, n = {1, 2, a = 1, b = 2}, 0 for k in pairs(t) do n = n + 1 if k == 2 then table.remove(t) end end return n": ":4",
+		long + "local n = 0 for _ in ipairs(t) do n = n + 1 end for _ in pairs(t) do n = n + 1 end return n":                  ":40000",
+		long + "table.insert(t, 1, 0) table.remove(t, 2) table.remove(t, 2) return t[#t] + #t":                                ":39999",
+		long + "table.sort(t, function(a, b) return a > b end) return cjson.decode(cjson.encode(t))[20000]":                   ":1",
+		long + "return t":                       "*20000",
+		"return math.mod(-7, 5)":                ":-2",
+		"return (('a)b'):find(')'))":            ":2",
+		"return #string.format('%+x% u', 1, 1)": ":2",
+		"return (pcall(string.sub, 'a'))":       "$-1",
+		"return (pcall(string.rep, 'a', nil))":  "$-1",
+	} {
+		if reply, err := runWith(t, new(host), source); !strings.HasPrefix(reply, want+"\r\n") {
+			t.Errorf("%s => %.80q, %v; want %s", source, reply, err, want)
+		}
 	}
 }

@@ -45,7 +45,7 @@ func (m *machine) openStrings(module *lua.LTable) {
 		"lower": recase('A', 'a'), "upper": recase('a', 'A'), "reverse": m.copying(slices.Reverse[[]byte]),
 		"len": func(l *lua.LState) int { return push(l, lua.LNumber(len(textAt(l, 1)))) },
 		"sub": func(l *lua.LState) int {
-			return push(l, lua.LString(between(textAt(l, 1), intAt(l, 2, 1), intAt(l, 3, -1))))
+			return push(l, lua.LString(between(textAt(l, 1), neededInt(l, 2), intAt(l, 3, -1))))
 		},
 		"byte": func(l *lua.LState) int {
 			part := between(textAt(l, 1), intAt(l, 2, 1), intAt(l, 3, intAt(l, 2, 1)))
@@ -71,7 +71,7 @@ func (m *machine) openStrings(module *lua.LTable) {
 			return push(l, lua.LString(text))
 		},
 		"rep": func(l *lua.LState) int {
-			s, n := textAt(l, 1), max(intAt(l, 2, 0), 0)
+			s, n := textAt(l, 1), max(neededInt(l, 2), 0)
 			m.spend(len(s) * n)
 			return push(l, lua.LString(strings.Repeat(s, n)))
 		},
@@ -108,6 +108,7 @@ func between(s string, first, last int) string {
 
 var (
 	directive = regexp.MustCompile(`^%([-+ #0]{0,5})(\d{0,2})(\.\d{0,2})?([cdiouxXeEfgGqs%])`)
+	unsigned  = strings.NewReplacer("u", "d", "+", "", " ", "")
 	quoter    = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", "\\\n", "\r", `\r`, "\x00", `\000`)
 )
 
@@ -142,7 +143,7 @@ func (m *machine) formatOne(arg int, flags, width, precision, verb string) strin
 	case "d", "i":
 		return fmt.Sprintf(spec+precision+"d", int64(numberAt(l, arg)))
 	case "o", "u", "x", "X":
-		return fmt.Sprintf(spec+precision+strings.ReplaceAll(verb, "u", "d"), uint64(int64(numberAt(l, arg))))
+		return fmt.Sprintf(unsigned.Replace(spec+precision+verb), uint64(int64(numberAt(l, arg))))
 	case "c":
 		s = string([]byte{byte(intAt(l, arg, 0))})
 	case "s": // Go would count runes.
@@ -170,7 +171,8 @@ func (m *machine) find(positions bool) lua.LGFunction {
 	return func(l *lua.LState) int {
 		mt := m.newMatcher(true)
 		from := min(max(position(mt.subject, intAt(l, 3, 1))-1, 0), len(mt.subject))
-		if plain := textAt(l, 2); positions && l.ToBool(4) {
+		m.work(len(mt.pattern) / 64)
+		if plain := textAt(l, 2); positions && (l.ToBool(4) || !strings.ContainsAny(plain, "^$*+?.([%-")) {
 			m.work(len(mt.subject) / 64)
 			if at := strings.Index(mt.subject[from:], plain); at >= 0 {
 				return push(l, lua.LNumber(from+at+1), lua.LNumber(from+at+len(plain)))
