@@ -50,7 +50,8 @@ func AtMost(key []byte, n int64) Condition {
 // A Transaction is conditions and operations on any keys, for [Client.Commit]. The zero Transaction is empty.
 type Transaction struct {
 	conditions []Condition
-	ops        []Op
+	ops        []Op         // Of the last Then.
+	before     *Transaction // What that was called on. To copy its operations would make a loop of Thens take minutes.
 }
 
 // If begins a transaction that commits only if all the conditions hold. There may be none.
@@ -60,7 +61,18 @@ func If(conditions ...Condition) Transaction {
 
 // Then returns t with further operations, which are carried out in order. Each sees what the earlier ones have done.
 func (t Transaction) Then(ops ...Op) Transaction {
-	return Transaction{conditions: t.conditions, ops: slices.Concat(t.ops, ops)}
+	return Transaction{conditions: t.conditions, ops: slices.Clone(ops), before: &t}
+}
+
+func (t *Transaction) steps() []wire.Step {
+	steps := make([]wire.Step, 0, len(t.ops))
+	for ; t != nil; t = t.before {
+		for i := range slices.Backward(t.ops) {
+			steps = append(steps, wire.StepOf(&t.ops[i].req))
+		}
+	}
+	slices.Reverse(steps)
+	return steps
 }
 
 // A CommitResult says how a transaction ended.
@@ -81,17 +93,14 @@ type CommitResult struct {
 //
 // The range of the first operation's key coordinates, and usually need not lock its own keys. So put the busiest key first.
 func (c *Client) Commit(ctx context.Context, t Transaction) (CommitResult, error) {
-	whole := wire.Transaction{Conditions: make([]wire.Condition, len(t.conditions)), Steps: make([]wire.Step, len(t.ops))}
+	whole := wire.Transaction{Conditions: make([]wire.Condition, len(t.conditions)), Steps: t.steps()}
 	for i := range t.conditions {
 		whole.Conditions[i] = t.conditions[i].cond
-	}
-	for i := range t.ops {
-		whole.Steps[i] = wire.StepOf(&t.ops[i].req)
 	}
 	result := CommitResult{Failed: -1}
 	if err := whole.Check(); err != nil {
 		return result, fmt.Errorf("%w: %v", ErrInvalid, err)
-	} else if len(t.conditions)+len(t.ops) == 0 {
+	} else if len(t.conditions)+len(whole.Steps) == 0 {
 		return CommitResult{OK: true, Failed: -1}, nil
 	}
 	resp, err := c.router.Do(ctx, whole.Request())
@@ -105,7 +114,7 @@ func (c *Client) Commit(ctx context.Context, t Transaction) (CommitResult, error
 	case resp.Code == wire.No:
 		return CommitResult{Failed: int(resp.Number)}, nil
 	}
-	outcomes, err := wire.ReadOutcomes(resp.Value, len(t.ops))
+	outcomes, err := wire.ReadOutcomes(resp.Value, len(whole.Steps))
 	if err != nil {
 		return result, fmt.Errorf("%w: the answer: %w", ErrUnknown, err)
 	}
