@@ -40,6 +40,10 @@ func (p *pipeline) checkInvariants() error {
 func checkOrderAfter(c *command) error {
 	for later := c.next; later != nil; later = later.next {
 		switch {
+		case c.shape == pairList && later.shape == pairList:
+			if later.finished && later.failed == "" && c.touches(later.scan) {
+				return errors.New("a RANGE has succeeded before an earlier one of its keys has finished")
+			}
 		case later.finished:
 		case later.scan != nil && later.started && c.touches(later.scan):
 			return errors.New("a scan has started before an earlier command on its keys has finished")
