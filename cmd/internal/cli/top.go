@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"cmp"
 	"fmt"
 	"os"
 
@@ -47,7 +48,7 @@ func printTop(top api.Top) (err error) {
 	} else {
 		t := newTable(os.Stdout, "REQUESTS/S", "RANGE", "LEADER", "KEY")
 		for _, k := range top.Keys {
-			t.row(rate(k.RequestsPerS), k.Range, k.Leader, printable(string(k.Key)))
+			t.row(rate(k.RequestsPerS), k.Range, k.Leader, cmp.Or(printable(string(k.Key)), `""`))
 		}
 		err = t.Flush()
 	}

@@ -161,6 +161,10 @@ func TestGrowing(t *testing.T) {
 		"<b>r77</b>, from \"shipment/42\"", "n2 (leader), n60 (learner)", "asked about r77", "peak 21K/s in 233 ranges")
 }
 
+func TestAKeyCannotReverseTheTextAroundIt(t *testing.T) {
+	render(t, serve(t, api.Handler(herd{}))+"/?key=a%E2%80%AEb", 3, `from "a\u202eb"`)
+}
+
 func TestTrouble(t *testing.T) {
 	render(t, serve(t, api.Handler(herd{troubled: true})), 3,
 		`id="headline">2 ranges unavailable`, "1 node suspect (n21", "1 node slow (n34", "3,700 ranges short", "Stuck: the target is silent", "A restore is unfinished",

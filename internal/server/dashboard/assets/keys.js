@@ -1,7 +1,10 @@
 // The heat map of the key space, and looking up a key.
 'use strict';
 
-const keyText = key => JSON.stringify(key.length > 40 ? key.slice(0, 40) + '…' : key);
+// quoted also spells out what would not show, or would turn the text around it back to front.
+const spelled = text => text.split('').map(c => '\\u' + c.charCodeAt(0).toString(16).padStart(4, '0')).join('');
+const quoted = key => JSON.stringify(key).replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, spelled);
+const keyText = key => quoted(key.length > 40 ? key.slice(0, 40) + '…' : key);
 const spanText = ({start, end}) => `${start ? keyText(start) : 'the first key'} to ${end ? keyText(end) : 'the last'}`;
 
 // keyQuery undoes the API's spelling of a byte that is not UTF-8, a lone surrogate.
@@ -51,7 +54,7 @@ function showHeat(fresh) {
 
 function showTop({keys, credentials, unheard}) {
   const show = (id, headings, rows, none) => $(id).replaceChildren(rows.length ? table(['Requests/s.number', ...headings], rows) : el('p.muted', none));
-  const whole = key => Object.assign(el('code', keyText(key)), {title: JSON.stringify(key)});
+  const whole = key => Object.assign(el('code', keyText(key)), {title: quoted(key)});
   show('top-keys', ['Range', 'Leader', 'Key.wide'], keys.map(k => [count(k.requests_per_s), 'r' + k.range, nodeName(k.leader), whole(k.key)]), 'No key stands out.');
   show('top-credentials', ['Credential.wide'], credentials.map(c => [count(c.requests_per_s), c.name]), 'No client is sending requests.');
   $('top-unheard').textContent = unheard ? `without ${plural(unheard.length, 'node')} that did not answer` : '';
