@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -134,7 +135,9 @@ func (o Options) check(op Op) error {
 		allowed |= ForRestore
 	}
 	switch {
-	case op == SetGate && !o.Has(ForRestore), o.Flags&^allowed != 0, o.TTL != 0 && !takesTTL, o.Room != 0 && !o.Has(ReturnOld), o.Room > MaxValueBytes:
+	case o.TTL != 0 && !takesTTL, o.Flags&^allowed&KeepTTL != 0:
+		return errors.New("only a put can take a new time to live or keep the old one, and none can do both")
+	case op == SetGate && !o.Has(ForRestore), o.Flags&^allowed != 0, o.Room != 0 && !o.Has(ReturnOld), o.Room > MaxValueBytes:
 		return fmt.Errorf("operation %d does not take the options %+v", op, o)
 	case o.TTL > MaxTTL:
 		return fmt.Errorf("time to live of %v is over the limit of 200 years", o.TTL)

@@ -178,7 +178,7 @@ func (t *Transaction) checkBytes() (err error) {
 	}
 	onKey := map[string]int{}
 	t.weigh(func(key []byte, bytes int) {
-		onKey[string(key)] += bytes
+		onKey[codec.View(key)] += bytes
 		if onKey[string(key)] > MaxBytesOnOneKey {
 			err = fmt.Errorf("a transaction may have at most %d bytes of conditions and operations on one key", MaxBytesOnOneKey)
 		}

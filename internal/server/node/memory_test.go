@@ -1,6 +1,9 @@
 package node
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestACrowdedHeapBorrowsOnlyWhatIsUnused(t *testing.T) {
 	for _, total := range []int64{128 << 20, 512 << 20, 4 << 30} {
@@ -17,5 +20,22 @@ func TestACrowdedHeapBorrowsOnlyWhatIsUnused(t *testing.T) {
 				t.Errorf("of %d bytes, with %d in use elsewhere, it borrows %d", total, outside, loan)
 			}
 		}
+	}
+}
+
+func TestOnlyASmallNodeLendsToALargeTransaction(t *testing.T) {
+	small := newBudget(256 << 20)
+	if a, b := small.transactionLoan(1<<20, 0), newBudget(4<<30).transactionLoan(1<<30, 0); a != 0 || b != 0 {
+		t.Errorf("small transactions borrow %d bytes, and a large node lends %d", a, b)
+	}
+	loan := small.transactionLoan(0, small.transactionLoan(6<<20, 0))
+	if loan < 64<<20 {
+		t.Errorf("right after a large transaction the loan is %d bytes", loan)
+	}
+	for range time.Minute / lookInterval {
+		loan = small.transactionLoan(0, loan)
+	}
+	if loan != 0 {
+		t.Errorf("a minute later it is %d", loan)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/routing/together"
@@ -53,7 +54,22 @@ func newAtom(conditions []wire.Condition, members ...*command) *command {
 			m.parts[i].Value, m.parts[i].Expected = nil, nil
 		}
 	}
+	if commits && len(c.only[0].Value) > wire.MaxValueBytes {
+		c.shareKeys()
+	}
 	return c
+}
+
+// shareKeys has an atom use the keys within its request, so that it does not hold them twice.
+func (c *command) shareKeys() {
+	t := wire.ReadTransaction(codec.NewReader(c.only[0].Value))
+	c.atom.keys = slices.Collect(t.Keys())
+	keys := c.atom.keys
+	for _, m := range c.atom.members {
+		for i := range m.parts {
+			m.parts[i].Key, keys = keys[0], keys[1:]
+		}
+	}
 }
 
 // sendAs gives an atom its part.
@@ -180,7 +196,7 @@ func (as *atoms) add(c *command) {
 	}
 	as.list = append(as.list, c)
 	for _, key := range c.atom.keys {
-		as.byKey[string(key)] = c
+		as.byKey[codec.View(key)] = c
 	}
 }
 

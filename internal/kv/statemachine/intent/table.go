@@ -32,7 +32,10 @@ type Lock struct {
 // overhead is about what a lock, an intent or a commit record takes in memory, besides its keys and values.
 const overhead = 128
 
-func (l *Lock) bytes() int { return 2*len(l.Key) + len(l.Value) + overhead }
+func (l *Lock) bytes() int { return len(l.Key) + len(l.Value) + overhead }
+
+// weight decides the names of an intent's records, and so must not change.
+func (l *Lock) weight() int { return 2*len(l.Key) + len(l.Value) + 128 }
 
 func (in *Intent) bytes() int64 {
 	bytes := len(in.Attempt.Start) + overhead
@@ -56,8 +59,8 @@ func IsRecord(name []byte) bool {
 func (in *Intent) pieces(yield func(name []byte, locks []Lock) bool) {
 	for first := 0; first < len(in.Locks); {
 		end := first + 1
-		for bytes := in.Locks[first].bytes(); end < len(in.Locks) && bytes+in.Locks[end].bytes() <= wire.MaxValueBytes; end++ {
-			bytes += in.Locks[end].bytes()
+		for bytes := in.Locks[first].weight(); end < len(in.Locks) && bytes+in.Locks[end].weight() <= wire.MaxValueBytes; end++ {
+			bytes += in.Locks[end].weight()
 		}
 		name := codec.AppendCount(append(append(make([]byte, 0, 32), intentPrefix), in.Ticket...), first)
 		if !yield(name, in.Locks[first:end]) {
@@ -95,7 +98,7 @@ func (l *Locks) On(key []byte) *Intent {
 }
 
 func (l *Locks) on(key []byte) *Intent {
-	in, _ := l.byKey.Get(string(key))
+	in, _ := l.byKey.Get(codec.View(key))
 	return in
 }
 
@@ -197,7 +200,7 @@ func (t *Table) Committed(ticket Ticket) (found bool) {
 func (t *Table) put(in *Intent) {
 	t.intents.Set(in.Ticket, in)
 	for _, l := range in.Locks {
-		if _, taken := t.locks.Set(string(l.Key), in); taken {
+		if _, taken := t.locks.Set(codec.View(l.Key), in); taken {
 			panic("two intents have locked one key")
 		}
 	}
@@ -207,7 +210,7 @@ func (t *Table) put(in *Intent) {
 func (t *Table) drop(in *Intent) {
 	t.intents.Delete(in.Ticket)
 	for _, l := range in.Locks {
-		t.locks.Delete(string(l.Key))
+		t.locks.Delete(codec.View(l.Key))
 	}
 	t.shared, t.bytes = nil, t.bytes-in.bytes()
 }
