@@ -19,6 +19,7 @@ import (
 // it starts a later command on them. One that may write still has a part, in the queue of its first key, which sees to it that an UNKNOWN gets decided.
 type atom struct {
 	keys    [][]byte
+	anyKey  bool       // It has a script that declares none, and so counts as having all.
 	members []*command // The commands whose outcomes it brings, in order. Their parts are never sent.
 	isExec  bool       // Its reply is an array of theirs.
 	call    queued     // Of a program that has yet to be made into a request.
@@ -220,6 +221,8 @@ func (as *atoms) sweep() {
 func (as *atoms) touching(c *command) (found *command) {
 	if len(as.list) == 0 {
 		return nil
+	} else if as.list[0].atom.anyKey || c.atom != nil && c.atom.anyKey { // Such a one is never listed beside another.
+		return as.list[0]
 	} else if c.scan == nil {
 		c.hasKey(func(key []byte) bool { found = as.byKey[string(key)]; return found != nil })
 	} else if i := slices.IndexFunc(as.list, func(a *command) bool { return a.touches(c.scan) }); i >= 0 {
@@ -250,7 +253,7 @@ func (p *pipeline) awaitTurn(c *command) {
 
 // inUse reports whether an unfinished command that is no atom shares a key with c.
 func (p *pipeline) inUse(c *command) bool {
-	if c.scan != nil {
+	if c.scan != nil || c.atom.anyKey {
 		return p.first != nil
 	}
 	return p.keys.count > 0 && c.hasKey(func(key []byte) bool { k, _ := p.keys.find(key); return k != nil && k.unfinished > 0 }) ||

@@ -3,7 +3,9 @@ package resp
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -26,4 +28,25 @@ func TestALargeAtomLetsGoOfItsArguments(t *testing.T) {
 	if string(c.atom.members[1].parts[0].Key) != key(298) {
 		t.Error("a member's key is not that of the request")
 	}
+}
+
+func TestAScriptThatDeclaresNoKeyKeepsItsPlaceInAPipeline(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := open(t, func(d *frontend) {
+			d.fake.before = func(req wire.Request, _ time.Duration) error { // Left alone, each would overtake those before it.
+				time.Sleep(map[wire.Op]time.Duration{wire.Put: 4 * moment, wire.Commit: 4 * moment, wire.Evaluate: 2 * moment}[req.Op])
+				return nil
+			}
+		}).dial()
+		c.script(`
+		SET a 1 => OK
+		EVAL "return redis.call('INCR', 'a')" 0 => 2
+		GET a => '2'
+		MSET a 5 b 5 => OK
+		MULTI => OK
+		SET c 1 => QUEUED
+		EVAL "return redis.call('INCR', 'a')" 0 => QUEUED
+		EXEC => [OK 6]
+		GET a => '6'`)
+	})
 }

@@ -72,6 +72,7 @@ func (c *conn) newProgram(conditions []wire.Condition, calls []queued, members [
 		return refusing("ERR the transaction is too long")
 	}
 	cmd.atom = &atom{keys: append(p.Keys, slices.Collect((&wire.Transaction{Conditions: conditions}).Keys())...)}
+	cmd.atom.anyKey = slices.ContainsFunc(members, func(m *command) bool { return m.shape == ofProgram && len(m.atom.keys) == 0 })
 	if len(p.Keys) == 0 {
 		cmd.atom.keys = append(cmd.atom.keys, req.Key) // Nothing may follow it in that key's queue.
 	}
