@@ -34,6 +34,9 @@ func (db *DB) renewIfOld(f dbfiles.File) error {
 	}
 	began := time.Now()
 	err = db.compactAfter(f.Users[0].Start)
+	if err == nil && db.isLive(f) { // The deletion went beneath it, where Pebble dropped it first. Nothing can go beneath it a second time.
+		err = db.compactAfter(f.Users[0].Start)
+	}
 	db.sleep(renewalRest * time.Since(began))
 	return err
 }
