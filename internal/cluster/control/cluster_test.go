@@ -30,8 +30,8 @@ type cluster struct {
 	admin *api.Client
 }
 
+// start makes no test parallel. Together they have 35 nodes, which starve each other under the race detector.
 func start(t *testing.T, nodes, rangeCount int) *cluster {
-	t.Parallel()
 	c := &cluster{Cluster: localtest.Start(t, localcluster.Options{Nodes: nodes}), T: t}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(t.Context(), 2*time.Minute)

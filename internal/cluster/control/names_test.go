@@ -15,7 +15,6 @@ import (
 )
 
 func TestAGrowthAndARestartNeedNoNameServer(t *testing.T) {
-	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute) // With the build.
 	defer cancel()
 	c := &cluster{T: t, ctx: ctx}

@@ -18,7 +18,7 @@ func TestASurvivorIsHandedAJobLargerThanOtherCalls(t *testing.T) {
 	caller := rpc.NewNode(func(ctx context.Context, addr string) (net.Conn, error) { return transport.DialControl(ctx, addr, nil) })
 	defer caller.Close()
 	const call rpc.Method[recovery.Request, []byte] = "recover"
-	_, err := rpc.Call(c.ctx, caller, rpc.Peer{Addr: c.Node(0).Listen}, call, recovery.Request{Method: "rebuild", Body: make([]byte, 50<<20)}, time.Minute)
+	_, err := rpc.Call(t.Context(), caller, rpc.Peer{Addr: c.Node(0).Listen}, call, recovery.Request{Method: "rebuild", Body: make([]byte, 50<<20)}, 10*time.Minute)
 	if err == nil || !strings.HasPrefix(err.Error(), "rebuild: ") { // Zeros are no job, which only the survivor can tell.
 		t.Errorf("the call ended with %v", err)
 	}

@@ -258,6 +258,10 @@ func TestScansFromMemorySeeOneMoment(t *testing.T) {
 		if i%2 == 0 {
 			Must(t, db.CatchUp())
 		}
+		// On one core, a commit may overtake every scan.
+		for before := fromMemory.Load(); i >= 3000 && fromMemory.Load() == before && !t.Failed(); {
+			runtime.Gosched()
+		}
 	}
 	done.Store(true)
 	readers.Wait()

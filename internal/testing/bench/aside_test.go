@@ -9,8 +9,9 @@ import (
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
+// These tests take turns. A Redis command has 2.5 s, and the peak's load would take the cores that it needs.
+
 func TestGrowThroughRedisWithTheMix(t *testing.T) {
-	t.Parallel()
 	report, err := Run(t.Context(), Spec{
 		Run: "grow", Seed: 1, Nodes: 3, NodesEnd: 4, Ranges: 6, Bytes: 2 * mb, Frontend: FrontendRedis, Mix: true,
 		Rates:  workload.Rates{Writes: 200, Hot: 20, Reads: 200},
@@ -26,7 +27,6 @@ func TestGrowThroughRedisWithTheMix(t *testing.T) {
 }
 
 func TestHotkeyOnRealNodes(t *testing.T) {
-	t.Parallel()
 	report, err := Run(t.Context(), Spec{
 		Run: "hotkey", Seed: 1, Nodes: 3, NodesEnd: 3, Ranges: 6, Bytes: 2 * mb, Frontend: FrontendRedis,
 		Rates: workload.Rates{Writes: 60, Hot: 20, Reads: 100}, Counter: workload.Rates{Writes: 100, Reads: 400},
@@ -42,7 +42,6 @@ func TestHotkeyOnRealNodes(t *testing.T) {
 }
 
 func TestPeakOnRealNodes(t *testing.T) {
-	t.Parallel()
 	report, err := Peak(t.Context(), PeakSpec{
 		Spec: Spec{Ranges: 6, Dir: t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"}},
 		Plan: peak.Plan{Seed: 1, Keys: 200, Connections: 3, Callers: []int{8}, Measure: time.Second},
