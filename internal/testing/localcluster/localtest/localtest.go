@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -139,7 +141,28 @@ func Start(t testing.TB, opts localcluster.Options) *localcluster.Cluster {
 	return c
 }
 
+// showIfHung logs the stacks of a node that runs, but does not even listen. That ends it.
+func showIfHung(t testing.TB, n *localcluster.Node) {
+	conn, err := net.DialTimeout("tcp", n.Listen, time.Second)
+	if err == nil {
+		conn.Close()
+	} else if pid := n.PID(); pid != 0 && syscall.Kill(pid, syscall.SIGQUIT) == nil {
+		select {
+		case <-n.Exited():
+		case <-time.After(5 * time.Second):
+		}
+		log, _ := os.ReadFile(n.LogFile)
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // It is gone if the node has obeyed.
+		t.Logf("%v was hung:\n%s%s", n, log, status)
+	}
+}
+
 func finish(t testing.TB, c *localcluster.Cluster) {
+	for _, n := range c.Nodes() {
+		if t.Failed() {
+			showIfHung(t, n)
+		}
+	}
 	c.Kill()
 	for _, n := range c.Nodes() {
 		if err := n.Crashed(); err != nil {
