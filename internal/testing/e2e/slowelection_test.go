@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 // Two nodes of three have slow disks, though not so slow that they count as stalled, and the third fails.
@@ -30,7 +31,10 @@ func TestTwoSlowDisksElectALeaderInTime(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(tc.name, " ", tc.delay), func(t *testing.T) {
 			const keys, giveUpAfter = 24, 40 * time.Second
-			c := startFaulty(t, 3)
+			c := new(faultyCluster)
+			opts := c.options(t, 3)
+			opts.Dir = localtest.MemoryDir(t) // So the disks are as slow as the case says, and no slower.
+			c.cluster = start(t, opts)
 			split := []string{"split"}
 			for i := 1; i < keys; i++ {
 				split = append(split, key(i))
