@@ -86,7 +86,7 @@ func (s *stocked) flip(n *localcluster.Node, pattern string, text []byte) {
 	flipped := false
 	for _, path := range paths {
 		content, _ := os.ReadFile(path) // Some are directories.
-		if at := indexInFile(content, text); at >= 0 {
+		if at := indexInFile(path, content, text); at >= 0 {
 			file, err := os.OpenFile(path, os.O_WRONLY, 0)
 			check(s.t, err)
 			_, err = file.WriteAt([]byte{content[at] ^ 4}, int64(at))

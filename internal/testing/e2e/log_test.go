@@ -21,7 +21,7 @@ func findInLog(t *testing.T, n *localcluster.Node, text string) (path string, of
 		paths, _ := filepath.Glob(n.Dir + "/store/log/*.seg")
 		for _, path = range paths {
 			content, _ := os.ReadFile(path)
-			offset = indexInFile(content, []byte(text))
+			offset = indexInFile(path, content, []byte(text))
 			if offset >= 0 {
 				return nil
 			}
@@ -32,8 +32,12 @@ func findInLog(t *testing.T, n *localcluster.Node, text string) (path string, of
 }
 
 // indexInFile returns where text begins, or -1. In the log, the stamp that ends a sector may stand in the middle of it.
-func indexInFile(content, text []byte) int {
+// The log's parity may show the text too, where the other pages have zeros, and is passed over.
+func indexInFile(path string, content, text []byte) int {
 	const sector, body = 512, 496
+	content = bytes.Clone(content)
+	from, to := raftlog.ParityOf(filepath.Base(path))
+	clear(content[min(from, len(content)):min(to, len(content))])
 	if at := bytes.Index(content, text); at >= 0 {
 		return at
 	}

@@ -26,7 +26,7 @@ func TestRecoverReplaysWhatIsLeftOfADamagedLog(t *testing.T) {
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
 				check(t, err)
-				if at := indexInFile(content, s.value(3, 0)); name == "mark" {
+				if at := indexInFile(path, content, s.value(3, 0)); name == "mark" {
 					clear(content)
 				} else if at >= 0 {
 					clear(content[at&^511:][:512])
