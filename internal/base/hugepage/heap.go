@@ -54,10 +54,23 @@ func (h *Heap) Prepare(ahead uint64) {
 func (h *Heap) Release() {
 	// The runtime gives back only what it has used, and Prepare may have gone beyond that.
 	if held, _ := heapBytes(); uint64(h.populated-h.start) > held {
-		runtime.KeepAlive(make([]byte, uint64(h.populated-h.start)-held+Bytes))
+		h.useAllPopulated()
 	}
 	debug.FreeOSMemory()
 	h.populated = h.start
+}
+
+// useAllPopulated allocates in pieces. One large allocation would pass over every gap that is too small for it.
+func (h *Heap) useAllPopulated() {
+	var pieces [][]byte
+	for range (h.populated - h.start) / Bytes {
+		piece := make([]byte, Bytes)
+		pieces = append(pieces, piece)
+		if addressOf(piece)+Bytes >= h.populated {
+			break
+		}
+	}
+	runtime.KeepAlive(pieces)
 }
 
 // heapBytes returns how much memory the runtime holds for its heap and stacks, and the size at

@@ -3,6 +3,7 @@ package hugepage
 import (
 	"bytes"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"testing"
 	"unsafe"
@@ -27,6 +28,15 @@ func residentBytes(t *testing.T, h *Heap) int {
 	return bytes.Count(pages, []byte{1}) * os.Getpagesize()
 }
 
+func allocateBeyond(address uintptr) []byte {
+	defer debug.FreeOSMemory()
+	for {
+		if b := make([]byte, 1<<20); addressOf(b) >= address {
+			return b
+		}
+	}
+}
+
 // This test pins what a Heap expects of the runtime.
 func TestTheHeapGrowsIntoPreparedPagesAndGivesThemBack(t *testing.T) {
 	const size, step, slack = 256 << 20, 64 << 20, 16 << 20
@@ -39,6 +49,9 @@ func TestTheHeapGrowsIntoPreparedPagesAndGivesThemBack(t *testing.T) {
 	if got := residentBytes(t, h); got > slack {
 		t.Fatalf("reserving took %d bytes", got)
 	}
+
+	// Any goroutine may allocate during ReserveHeap, and so leave something in the midst of the free addresses.
+	defer runtime.KeepAlive(allocateBeyond(h.start + step*7/4))
 
 	h.Prepare(2 * step)
 	checkInvariant(t, h)
