@@ -92,7 +92,7 @@ var settings = []setting{
 	{"keep-whole", "none", "IDs of ranges that never split or merge by themselves, with commas between", parseKeepWhole},
 	// A longer log lets a node that was away catch up without snapshots; that gain was not measured. It is off because the
 	// log takes that much disk. Set it if more is written during a restart than auto keeps. See journal/decisions/raft-log.md.
-	{"log-retention", "auto", "how much Raft log a node keeps for followers that are away", func(s *Settings, v string) (err error) {
+	{"log-retention", "auto", "the least Raft log that a node keeps, so that followers catch up without snapshots; auto is 128MiB, and more is kept for one that is away", func(s *Settings, v string) (err error) {
 		s.LogRetention, err = parseBytesOrAuto(v, 1<<20)
 		return err
 	}},
