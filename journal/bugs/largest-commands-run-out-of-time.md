@@ -16,4 +16,4 @@ An `MGET` of such keys right behind their `MSET` also got `TRYAGAIN`. With short
 
 **What to do.** Keep the keys of one command under 8 MiB.
 
-**Test.** None. Whether it fails depends on the machine's speed.
+**Test.** `TestASmallNodeTakesTheLargestCommands`, which is expected to fail. It did in three runs of three on crowded cores, and may pass on a fast machine.

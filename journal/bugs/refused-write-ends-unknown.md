@@ -22,7 +22,8 @@ Once, `disk-stall-two` of `tools/check` (seed 1515) saw one Redis write of 25 en
   So any honest load of over about 2,000 new sessions a second would be slowed for good, and what nodes of 0.1.0 forward would be kept ten times as long. It was not kept.
 - *A split.* Nothing was built. Only the old range knows whether the write applied: its entry may lie before the split in a log that the new range no longer has. To hand the sessions on [is unsafe, or has every split copy them all again](../decisions/sessions-and-splits.md#the-options).
 
-**Test.** The script `busy_node_refuses_in_time`, which is expected to fail.
+**Test.** The one under "An old stamp". The script `busy_node_refuses_in_time` showed the first case, but passes in 30 draws of 30 and is a plain test: its client asks the range before it writes.
+That does not help a write that has already been sent.
 
 **An old stamp.** While memory is short, a write in doubt also ends as unknown if it got its stamp from a leader whose entries had waited for over 6 s, and commit afterwards. [That is mended once they have committed](leader-that-cannot-apply-tells-an-old-clock.md).
 A later stamp before then was not tried: it would be too far ahead if those entries were lost.
