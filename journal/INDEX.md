@@ -271,6 +271,7 @@ Written by `go run ./tools/journal`.
 - [`drain --wait` says "can be switched off" of a machine that fills up again](bugs/drained-machine-fills-again.md)
 - [`status` hid the warning of lost writes, if its node had been drained](bugs/drained-witness-is-not-heard.md)
 - [Bugs, and what found them](bugs/early-bugs.md)
+- [A range that was emptied under a new leader never merged](bugs/emptied-range-never-merges.md)
 - [A node that got no heartbeats was called live again once it held nothing](bugs/empty-node-has-no-witnesses.md)
 - [A node that was down and held nothing stayed suspect while planners kept changing](bugs/empty-node-stays-suspect.md)
 - ["Even" allowed up to 5% more than one range of bytes](bugs/even-allows-more-than-one-range.md)
@@ -330,6 +331,7 @@ Written by `go run ./tools/journal`.
 - [Idle Go clients beyond the nodes' limits evicted other connections without end](bugs/idle-clients-evict-each-other.md)
 - [An idle Redis connection kept its last command in memory](bugs/idle-connection-keeps-its-command.md)
 - [An idle range could keep a session for a whole retention after it was due](bugs/idle-range-keeps-a-session-twice-over.md)
+- [`init` forgot that a cluster had dialed](bugs/init-forgets-a-dial.md)
 - [A repeated `init` can found a second cluster](bugs/init-founds-a-second-cluster.md)
 - [An `init` that the first node never heard of allowed a second](bugs/init-is-unknown-to-the-first-node.md)
 - [`init` founds a new cluster over a node's own store](bugs/init-over-a-store.md)
@@ -375,6 +377,7 @@ Written by `go run ./tools/journal`.
 - [A power cut just after a missed split lost what the leftover had not flushed](bugs/long-log-goes-before-its-flush.md)
 - [A member list of over 1 MiB pins the system range](bugs/long-member-list.md)
 - [Routes with long keys take a node past its memory](bugs/long-routes-exhaust-memory.md)
+- [A flood of lookups starved a node that was short of CPU](bugs/lookups-starve-the-loop.md)
 - [One missing, empty file made a node exit at every start](bugs/lost-format-marker-stops-a-node.md)
 - [One missing, empty file cost a node all of its data](bugs/lost-manifest-marker-costs-all-data.md)
 - [Two stores that were named as lost go on serving](bugs/lost-stores-go-on-serving.md)
