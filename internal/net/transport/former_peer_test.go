@@ -21,7 +21,7 @@ func TestAFormerPeerIsDialedOnlyForSomethingToSend(t *testing.T) {
 				refused <- struct{}{}
 				return nil, errors.New("refused")
 			}
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return patientDialer(ctx, addr)
 		}
 	})
 	one.send(heartbeat(1))

@@ -65,7 +65,7 @@ func exchangeWholeHistories(t *testing.T, config *tls.Config, prepare func(socke
 		cfg.TLS, cfg.suspectAfter = config, time.Hour
 		cfg.WholeHistory, cfg.Boot, cfg.Admitted = whole, boot, func(ranges.NodeID) wire.Boot { return 0 }
 		cfg.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := Dialer(nil).connect(ctx, addr)
+			conn, err := patientDialer(ctx, addr)
 			if err == nil {
 				prepare(conn)
 			}
