@@ -113,6 +113,8 @@ type run struct {
 	Env
 	grown          map[*lua.LTable]bool // Those that have paid firstBytes.
 	sparse         map[*lua.LTable]bool // Those that have been given an item behind a gap.
+	long           *lua.LTable          // The list that lengthOf last found to reach beyond its array,
+	longLength     int                  // and where it may begin to search next time.
 	steps, looks   int
 	bytes, granted int
 	largest        int // None of its strings is longer.

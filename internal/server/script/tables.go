@@ -19,7 +19,9 @@ func itemOf(t *lua.LTable, i int) lua.LValue {
 // Lua's choice for {1, nil, 3}. But in Lua t[100] = 1 does not make a list of a hundred.
 func (m *machine) lengthOf(t *lua.LTable) int {
 	low := 0
-	if !m.sparse[t] {
+	if t == m.long && itemOf(t, m.longLength) != lua.LNil {
+		low = m.longLength
+	} else if !m.sparse[t] {
 		low = t.Len()
 	}
 	step := 1
@@ -29,7 +31,11 @@ func (m *machine) lengthOf(t *lua.LTable) int {
 			m.l.RaiseError("table overflow")
 		}
 	}
-	return low + sort.Search(step-1, func(i int) bool { return itemOf(t, low+i+1) == lua.LNil })
+	length := low + sort.Search(step-1, func(i int) bool { return itemOf(t, low+i+1) == lua.LNil })
+	if length >= lua.MaxArrayIndex {
+		m.long, m.longLength = t, length
+	}
+	return length
 }
 
 func (m *machine) markSparse(t *lua.LTable) {
