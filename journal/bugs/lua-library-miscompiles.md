@@ -17,7 +17,7 @@
 
 `%` also rounds as in Lua 5.1. After these changes none of the 16,000 scripts differs. The cost is an instruction for each assignment and each turn of a loop, and was not measured.
 
-**Still unlike Redis.** `^` may differ in its last bit. `#` of a table with holes may give another of its borders, and obeys `__len`. A function with `...` has no table `arg`.
+**Still unlike Redis.** `^` may differ in its last bit. `#` of a table with holes may give another of its borders, though [less often than it did](lua-tables-with-far-keys.md). A function with `...` has no table `arg`.
 
 **Doubt.** Eight faults in a few minutes suggest that the compiler has more, in forms that the random scripts lacked.
 
