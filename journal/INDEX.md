@@ -73,6 +73,7 @@ Written by `go run ./tools/journal`.
 - [The Redis port gives all libraries one final error](decisions/one-final-error.md)
 - [Run beside one release, and refuse every other build](decisions/one-release-back.md)
 - [One sync for a batch](decisions/one-sync.md)
+- [Pipelined RANGEs run together, and are compared afterwards](decisions/overlapping-ranges.md)
 - [Overload](decisions/overload.md)
 - [The pace of moves](decisions/pacing.md)
 - [Links that pause](decisions/paused-links.md)
@@ -150,6 +151,7 @@ Written by `go run ./tools/journal`.
 - [Growth on one disk, beside release 0.2.0](measurements/grow-beside-0.2.0.md)
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
 - [An independent check of old disks, frozen clocks and expiry](measurements/independent-check-of-disks-and-clocks.md)
+- [An independent check of everyday use](measurements/independent-check-of-everyday-use.md)
 - [An independent check of founding, restores, the Redis port, recovery and upgrades](measurements/independent-check-of-founding-restores-and-upgrades.md)
 - [An independent check of revocation, copies from Redis, names and typed input](measurements/independent-check-of-operators-tools.md)
 - [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
@@ -382,6 +384,7 @@ Written by `go run ./tools/journal`.
 - [One missing, empty file cost a node all of its data](bugs/lost-manifest-marker-costs-all-data.md)
 - [Two stores that were named as lost go on serving](bugs/lost-stores-go-on-serving.md)
 - [Ordinary Lua was compiled wrongly](bugs/lua-library-miscompiles.md)
+- [A Lua table with a far integer key passed for a long list](bugs/lua-tables-with-far-keys.md)
 - [A clean stop lost a range's quiet time, if it came just after an election or a verify](bugs/lull-is-lost-at-a-stop.md)
 - [`backup` exits with 0 although its manifest went to another disk](bugs/manifest-on-another-disk.md)
 - [Thousands of clients, or a flood of lookups, collapse a cluster](bugs/many-clients-collapse.md)
@@ -477,6 +480,7 @@ Written by `go run ./tools/journal`.
 - [rueidis and valkey-go served stale reads from their caches](bugs/rueidis-caches-a-read.md)
 - [A pipelined scan passes a write that got `TRYAGAIN`](bugs/scan-passes-a-refusal.md)
 - [A script whose outcome was unknown was sent again, and counted twice](bugs/script-in-doubt-counts-twice.md)
+- [A pipelined script that declared no key overtook its neighbours](bugs/script-without-keys-overtakes.md)
 - [A stranger's second ClientHello gets round the bound on handshakes](bugs/second-client-hello-needs-no-slot.md)
 - [A second missed split of one range lost the last good copy of its part](bugs/second-leftover-has-no-tail.md)
 - [A second `restore` deletes the record of the first](bugs/second-restore-deletes-the-record.md)
