@@ -222,6 +222,19 @@ func (m *Map) Len() int {
 func (m *Map) Lookup(key []byte) (route ranges.Route, holds bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	return m.lookup(key)
+}
+
+// TryLookup is Lookup for a caller that must not wait. It finds nothing while the map is being changed.
+func (m *Map) TryLookup(key []byte) (route ranges.Route, holds bool) {
+	if !m.mu.TryRLock() {
+		return ranges.Route{}, false
+	}
+	defer m.mu.RUnlock()
+	return m.lookup(key)
+}
+
+func (m *Map) lookup(key []byte) (route ranges.Route, holds bool) {
 	at, _ := m.seek(string(key))
 	if at.slot < 0 {
 		return ranges.Route{}, false
