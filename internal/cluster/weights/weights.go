@@ -10,6 +10,7 @@ package weights
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -132,7 +133,7 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 	allowed := max(len(nodes)/20, 1)
 	kept := allowed // How many more nodes mild lateness may keep from getting their weight back.
 	// How much more weight may be taken. Each fall lengthens the queues of the nodes that get its leaders, and those would be next.
-	spare := float64(max(len(nodes)/10, 2))
+	spare := float64(max(filled(nodes)/10, 2))
 	for _, n := range nodes {
 		if n.lost > 0 {
 			allowed, spare = allowed-1, spare-n.lost
@@ -211,6 +212,15 @@ func (w *Weights) measure(reports []Node) []*node {
 		}
 	}
 	return nodes
+}
+
+// filled returns how many nodes' worth of replicas there are. Nodes that have just joined can take no leaders, and so count for little.
+func filled(nodes []*node) int {
+	var sum, squares float64
+	for _, n := range nodes {
+		sum, squares = sum+float64(n.Replicas), squares+float64(n.Replicas*n.Replicas)
+	}
+	return int(math.Round(sum * sum / max(squares, 1)))
 }
 
 // haveRoom reports whether the nodes that could do more hold at least half of the replicas.

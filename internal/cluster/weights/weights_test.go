@@ -278,3 +278,15 @@ func TestReliefDoesNotRunAwayNearTheLimit(t *testing.T) {
 		t.Errorf("two short delays have made %d weights fall, and left them at %v", m.falls, weights)
 	}
 }
+
+func TestEmptyNewcomersDoNotRaiseTheBudget(t *testing.T) {
+	m := newMesh(slices.Concat(slices.Repeat([]float64{400}, 10), slices.Repeat([]float64{14}, 70))...)
+	clear(m.replicas[48:])
+	lost := 0.0
+	for _, weight := range m.run(20 * time.Second) {
+		lost += 1 - weight
+	}
+	if lost != 4 {
+		t.Errorf("48 full nodes and 32 empty ones lost the weight of %v", lost)
+	}
+}
