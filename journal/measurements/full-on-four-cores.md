@@ -5,3 +5,6 @@ The reference case has not been run since the hot path was rewritten, and never 
 Twenty machines cannot show what 48 → 80 adds: a planner with 70,000 ranges, clients that spread their batches over 80 nodes, and the worst hosts of a larger draw.
 
 **Does the growth hold at full size, and which limits does it miss, and why?**
+
+## The question for a trial on 12 machines
+At full size, nodes fell behind for two seconds at each compaction, and then served half their reads. One machine does not show that. **What do resting compactions, slower flushes and a truer cost of reads each gain?**

@@ -64,10 +64,9 @@ func (r *Report) Judge() {
 			l.atMost("write p99.9 (ms)", r.During.WriteP999Ms, 20)
 		}
 	case "full":
-		r.judgeChange(&l, 2000)
-		r.judgeGrowth(&l, 240)
+		r.judgeBesideFloor(&l, 240)
 	case "quarter":
-		r.judgeQuarter(&l)
+		r.judgeBesideFloor(&l, 120)
 	case "crowd":
 		r.judgeCrowd(&l)
 	case "zones":
@@ -134,8 +133,8 @@ func (r *Report) judgeGrowth(l *limits, maxSeconds float64) {
 	}
 }
 
-// judgeQuarter counts the cold start too, for refusals and for the slowest request.
-func (r *Report) judgeQuarter(l *limits) {
+// judgeBesideFloor counts the cold start too, for refusals and for the slowest request.
+func (r *Report) judgeBesideFloor(l *limits, secondsToEven float64) {
 	if r.Floor.WriteP99Ms > 0 && r.Floor.ReadP99Ms > 0 {
 		l.atMost("write p99 during ÷ the floor's", r.During.WriteP99Ms/r.Floor.WriteP99Ms, 2)
 		l.atMost("read p99 during ÷ the floor's", r.During.ReadP99Ms/r.Floor.ReadP99Ms, 1.5)
@@ -144,7 +143,7 @@ func (r *Report) judgeQuarter(l *limits) {
 	}
 	l.atMost("the number of refusals", float64(r.Refusals), 0)
 	l.atMost("the slowest request (ms)", r.series.SlowestMs(r.series.Bounds()), 1000)
-	l.atMost("the time until even (s)", r.SecondsToEven, 120)
+	l.atMost("the time until even (s)", r.SecondsToEven, secondsToEven)
 	l.atMost("the number of times that a node was called slow", float64(r.CalledSlow), 5)
 	r.judgeMoves(l, 1.05)
 }

@@ -22,7 +22,7 @@ func TestJudge(t *testing.T) {
 		"p99 doubles for good, on many": {"during ÷ before", func(r *Report) { r.Before.WriteP99Ms, r.after.WriteP99Ms = 4, 7 }},
 		"a bad spell":                   {"worst 10 s", func(r *Report) { r.During.Worst10sMs = 393 }},
 		"slow to get even":              {"until even", func(r *Report) { r.SecondsToEven = 132 }},
-		"as slow, at full size":         {"", func(r *Report) { r.Run, r.SecondsToEven = "full", 132 }},
+		"as slow, at full size":         {"", func(r *Report) { r.Run, r.SecondsToEven, r.Floor.WriteP99Ms, r.Floor.ReadP99Ms = "full", 132, 8, 8 }},
 		"a crawl at the end":            {"last tenth", func(r *Report) { r.NineTenths.Seconds, r.UntilEven.Seconds = 40, 80 }},
 		"needless moves":                {"moves ÷ the least", func(r *Report) { r.Moves = 1100 }},
 		"restless":                      {"after even", func(r *Report) { r.FurtherMoves = 20 }},
