@@ -11,7 +11,7 @@ import (
 // is in no hurry therefore asks its successor to cache the range, and goes on serving until
 // that is done. Storage caches one range after another, on a small share of the node's time.
 // So a node gets leaders at the pace at which it gets ready for them, whatever the reason
-// that it had too few. See journal/decisions/restarts.md.
+// that it had too few. Any other successor begins as it takes over. See journal/decisions/restarts.md.
 
 // warmth is how far a replica has got with caching its range. Any goroutine may use it.
 type warmth struct {
@@ -34,6 +34,7 @@ func (r *Reader) warmUp(space engine.Space, span ranges.Span) {
 func (r *Reader) coolDown(space engine.Space, span ranges.Span) {
 	r.env.Engine.Cool(space, span)
 	r.warmth.begun.Store(false)
+	r.warmth.done.Store(false)
 }
 
 // CameWarm says that the range was cached as its snapshot arrived, as far as there was room. So it may
