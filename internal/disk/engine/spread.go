@@ -22,12 +22,6 @@ const (
 	// On top of that, it gets the rate that would write the overdue bytes in this time.
 	overdueSeconds = 5
 
-	// A slice of keys costs ten times the CPU that a slice of values does, and so takes a whole core within any such rate. So compaction
-	// also rests for up to mostRest times as long as it has worked: once for each sublevel below hurriedSublevels.
-	// A slice that took longer than at the least rate counts as that, since it has mostly waited.
-	mostRest         = 2
-	hurriedSublevels = 6
-
 	intakeWindow = 500 * time.Millisecond
 )
 
@@ -84,22 +78,16 @@ func (s *spreader) delay(l *limiter, h Health, now time.Time) time.Duration {
 		return 0
 	}
 	rate := max(leastSpreadRate, spreadFactor*s.intake.Load())
-	var rests int
 	if l == &s.compactions {
-		if h.DebtBytes < debtStep && h.OverdueBytes == 0 {
-			rests = min(max(hurriedSublevels-h.Sublevels, 0), mostRest)
-		}
 		rate *= 1 + int64(max(h.Sublevels-calmSublevels, 0)) + h.DebtBytes/debtStep
 		rate += h.OverdueBytes / overdueSeconds
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// The time spent making the slice counts, but an idle limiter saves nothing up.
-	worked := min(now.Sub(l.free), sliceBytes*time.Second/leastSpreadRate)
-	if now.Sub(l.free) > intakeWindow {
-		rests = 0
+	l.free = l.free.Add(sliceBytes * time.Second / time.Duration(rate))
+	if l.free.Before(now) {
+		l.free = now
 	}
-	rest := max(sliceBytes*time.Second/time.Duration(rate)-worked, time.Duration(rests)*worked, 0)
-	l.free = now.Add(rest)
-	return rest
+	return l.free.Sub(now)
 }

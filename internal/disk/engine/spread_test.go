@@ -40,22 +40,6 @@ func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
 	}
 }
 
-func TestACompactionOfKeysTakesAThirdOfACoreUnlessItIsBehind(t *testing.T) {
-	const slice = 5 * time.Millisecond
-	for health, want := range map[Health]int{{Sublevels: 4}: 33, {Sublevels: 5}: 50, {Sublevels: 6}: 100, {DebtBytes: debtStep}: 100, {OverdueBytes: 1}: 100} {
-		var s spreader
-		s.intake.Store(28 << 20)
-		start, worked := time.Now(), time.Duration(0)
-		for now := start; now.Sub(start) < 10*time.Second; worked += slice {
-			now = now.Add(slice)
-			now = now.Add(s.delay(&s.compactions, health, now))
-		}
-		if percent := int(worked / (100 * time.Millisecond)); percent != want {
-			t.Errorf("with %+v it worked for %d%% of the time, and not %d", health, percent, want)
-		}
-	}
-}
-
 // Pebble finishes the compactions that are due before its Open returns.
 func TestOpeningWithACompactionDue(t *testing.T) {
 	dir := t.TempDir()

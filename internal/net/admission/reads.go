@@ -13,10 +13,8 @@ const (
 	// Writes that are late lack CPU if Load.BusyLoops is at least this. Otherwise they wait for a disk or a follower.
 	restless = 0.75
 
-	// A read counts for at most dearestRead times what recent ones took. Any more was a wait for a core: where cores are
-	// short, those waits are ten times the work. Reads that stay dear soon count in full. See journal/measurements/full-on-four-cores.md.
-	dearestRead  = 3
-	cheapestRead = time.Microsecond
+	// longestReads is the most that one batch counts for. Any more was a pause of the process.
+	longestReads = 2 * Tick
 )
 
 type readTurns struct {
@@ -57,8 +55,6 @@ func (l *Ledger[T]) ReadTurn(c *Client, reads int) time.Duration {
 
 // ReadsTook notes how long it took to serve so many, once they had their turn.
 func (l *Ledger[T]) ReadsTook(reads int, took time.Duration) {
-	t := &l.reads
-	usual := max(t.took/max(t.count, 1), float64(cheapestRead))
-	t.took += min(float64(took), dearestRead*usual*float64(reads))
-	t.count += float64(reads)
+	l.reads.took += float64(min(took, longestReads))
+	l.reads.count += float64(reads)
 }

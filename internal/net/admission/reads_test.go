@@ -43,27 +43,3 @@ func TestReadsTakeAllCoresThatWritesCannotUse(t *testing.T) {
 		}
 	}
 }
-
-// Sixteen connections read 32,000 times a second, which is an eighth of a core. One batch in eight also waits for a core.
-func TestWaitsForACoreDoNotCountAsTheWorkOfReads(t *testing.T) {
-	const batch = 8
-	d, clients := newDesk(), make([]Client, 16)
-	d.load = Load{Lag: 2 * Late, BusyLoops: 2, Cores: 4}
-	for sent := 0; d.elapsed < 5*time.Second; d.pass(time.Millisecond) {
-		for range 4 {
-			sent++
-			c, took := &clients[sent%len(clients)], batch*4*time.Microsecond
-			if sent%8 == 0 {
-				took += 10 * time.Millisecond
-			}
-			d.Heard(c)
-			if wait := d.ReadTurn(c, batch); wait > 0 {
-				t.Fatalf("after %v, reads had to wait for %v", d.elapsed, wait)
-			}
-			d.ReadsTook(batch, took)
-		}
-	}
-	if !d.PacesReads() {
-		t.Error("reads needed no turns")
-	}
-}
