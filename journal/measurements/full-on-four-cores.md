@@ -8,3 +8,6 @@ Twenty machines cannot show what 48 → 80 adds: a planner with 70,000 ranges, c
 
 ## The question for a trial on 12 machines
 At full size, nodes fell behind for two seconds at each compaction, and then served half their reads. One machine does not show that. **What do resting compactions, slower flushes and a truer cost of reads each gain?**
+
+## The question for the second run
+**Does the cold start still fail requests at full size, once successors warm their caches and newcomers leave the budget of weights alone?**
