@@ -240,3 +240,6 @@ The floor again had only a linger of 2 ms and a scatter of 4. The benchmark's ru
   A growth should keep some copysets that join old and new nodes.
 - **The hot range goes to a weak node,** and stays there, since a node that leads little else does not look late. Its p99 was over 330 ms during the moves in both runs.
 - **A bulk load lowers weights,** so the load begins on leaders that have just moved, and whose caches are cold.
+
+## The question for runs 13 to 15
+**What does this release give in three runs of `quarter`, beside a better floor?** `flood` and `deep` run beside them, since their caps need machines of their own.
