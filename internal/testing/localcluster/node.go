@@ -73,7 +73,8 @@ func (n *Node) Start() error {
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
 	// The pipe stays open for as long as this process lives, however it ends.
-	if _, err := cmd.StdinPipe(); err != nil {
+	stdin, err := cmd.StdinPipe()
+	if err != nil {
 		return err
 	}
 	if err := startOn(n.cluster.opts.Cores, cmd); err != nil {
@@ -84,6 +85,8 @@ func (n *Node) Start() error {
 		p.err = cmd.Wait()
 		close(p.done)
 	}()
+	// Now and then an earlier release stands still at its start, until its read of the pipe returns. See journal/bugs/start-stands-still.md.
+	time.AfterFunc(time.Second, func() { _, _ = stdin.Write([]byte{'\n'}) }) // Fails only if the process has ended.
 	n.process = p
 	return nil
 }
