@@ -520,6 +520,7 @@ Written by `go run ./tools/journal`.
 - [A token vouched for a disk from before a run that it had not seen](bugs/stale-token-vouches.md)
 - [With two stalled disks, writes ended as unknown long after the majority was lost](bugs/stalled-majority-holds-a-write.md)
 - [With two stalled disks, writes ended as unknown in place of being refused](bugs/stalled-majority-takes-writes.md)
+- [A node's start could stand still for a minute or two](bugs/start-stands-still.md)
 - [A starved node refused some of a bulk load](bugs/starved-node-refuses-a-bulk-load.md)
 - [Without a planner, the status called nodes with stalled disks live, and hid their ranges](bugs/status-hides-stalled-disks.md)
 - [Without the system range, `status` can omit an unfinished restore](bugs/status-omits-a-restore.md)
