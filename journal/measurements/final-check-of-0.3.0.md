@@ -3,7 +3,7 @@
 An independent check, by someone who wrote none of the code and judged by the documents and the program alone. [Earlier runs](independent-check-of-0.3.0.md) are recorded apart.
 
 ## What changed in the check
-[The list](../../tools/check/promises.md) has 86 promises, of which D65 to D71 are new. No old one was weakened. There are 126 scenarios, of which seven are new.
+[The list](../../tools/check/promises.md) has 86 promises, of which D65 to D71 are new. No old one was weakened. There are 127 scenarios, of which eight are new.
 
 | Scenario | What was wrong with it | What it does in its place |
 |---|---|---|
@@ -14,3 +14,23 @@ An independent check, by someone who wrote none of the code and judged by the do
 The first trials of three new scenarios failed by their own fault. `transactions-watch` and both `log-only-` wrote one value twice to a key, which the model of registers does not allow.
 In the record of the first, all 2,242 watched keys ended with their last write. The other two also waited for `/readyz` on a node that was behind, and wrote too little for it to need a snapshot.
 That last mistake showed [a real silence](../bugs/majority-waits-for-a-backlog.md).
+
+`pipeline-ranges` was added because `ffedd0e2` loosened an invariant of the Redis port's tests: a `RANGE` may start before an earlier one of its keys has finished.
+That invariant alone is weaker than the old one. What the old one protected, that a connection never sees a key go back, is checked by that commit's new tests, and by this scenario under faults.
+
+## The first round
+Seed 4102, with 0.2.0 as the old program and the data in memory. 93 scenarios ran at `3fdec324`, and the last 34 at `ef9e5a60`. Two or three ran at a time on six cores, which were 70 to 90% busy.
+The six `overload-` scenarios, `slow-one`, `slow-two` and `slow-all` had four cores to themselves.
+
+**All 127 ran. 123 passed, two had only expected failures, and two failed.** They recorded 41.3 million operations, with no wrong answer or lost write.
+`disk-old-majority` counts as passed in its new form; its old form had failed, as above.
+
+| Scenario | What happened | Cause |
+|---|---|---|
+| `log-far-behind` | **Failed:** a range was silent for 7.0 s | [A new open bug](../bugs/majority-waits-for-a-backlog.md). The link alone needs that long, and the checker's sleeps ended at most 15 ms late |
+| `net-large-needed` | **Failed:** `wait --even` returned while a node that had had no fault led nothing | That node was marked slow 0.45 s after the check had seen no mark: its answers waited 3.9 ms and its peers' 1 ms, on shared cores. `status` named it as left out. The documents allow both, and the check does not. It was neither changed nor run again in this round |
+| `disk-slow-election` | [Expected](../bugs/late-voter-needs-over-five-seconds.md): 6.5 and 6.6 s, with large packets lost | With the third node killed, flushes of 200 to 300 ms cost only 3.5 to 4.6 s |
+| `net-needed-is-late` | [Expected](../bugs/late-voter-needs-over-five-seconds.md): 6.4 s | |
+
+Three misses of the previous check did not recur on cores of their own. In `slow-one` and `slow-two` the slow nodes led nothing after 2.4 to 3.3 s. The longest gap of `overload-large-values` was 2.1 s.
+`upgrade`, `upgrade-new-calls` and `recover-in-upgrade` passed. The first two take nodes from 0.2.0 and back under load.

@@ -51,7 +51,7 @@ var aims = map[string]string{
 	"recover-damage recover-missed-split disk-read-outage":      "D26",
 	"drain-zones":                                               "D23",
 	"planner-wakes":                                             "D32 D33",
-	"pipeline-refused":                                          "D5",
+	"pipeline-refused pipeline-ranges":                          "D5",
 	"pipeline-interleaved clients-hostile clients-strangers":    "D46",
 	"pipeline-large-values clients-large-values":                "D8",
 	"net-one-way net-one-way-of-three net-large-packets":        "D14",

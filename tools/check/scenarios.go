@@ -52,6 +52,7 @@ var scenarios = []scenario{
 	{"planner-wakes", 100, plannerWakes},
 	{"pipeline-refused", 50, pipelinesAcrossARefusal},
 	{"pipeline-interleaved", 20, interleavedPipelines},
+	{"pipeline-ranges", 35, overlappingRanges},
 	{"pipeline-large-values", 20, takeLargeValues},
 	{"overload-large-values", 40, overloadOfLargeValues},
 	{"restart-one-down", 40, restartWithOneDown},
