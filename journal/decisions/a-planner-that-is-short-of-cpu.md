@@ -59,7 +59,7 @@ Other work kept the machine's cores busy throughout. Each figure is one run.
 
 The changes for that last row were not tried at that size.
 
-The small form of `bench thousand`, 24 → 40 nodes with 9,582 ranges on 4 cores, failed no request. Moves went on 4.9 s after the kill, and the median node had 7 peers. **It missed the limit of 20 dials a second,** with 27.5.
+The small form of `bench thousand`, 24 → 40 nodes with 9,582 ranges on 4 cores, failed no request. Moves went on 4.9 s after the kill, and the median node had 7 peers. **It missed the limit of 20 dials a second,** with 27.5. [The cause was found later](former-peers-are-not-redialed.md).
 It was even after 231 s, where a run before the rests of the planner and of the map's readers took 81. Other work shared the cores in the later run, so how much of that is their cost is not known.
 
 Cutting 8,000 ranges on six nodes took 7.6 and 10 s with 0.2.0, and 11 s twice with this build. Both make the same moves, and both wait 3 s for further nodes to join. A report of 24 s against 13 was not reproduced.

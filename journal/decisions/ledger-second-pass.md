@@ -42,7 +42,7 @@ Before the growth, 16,000 requests a second had a write p99 of 8.8 ms on four co
 | A node answered the ClientHellos of clients that had given up | It looks at the socket first. This was not in any of the runs |
 
 A handshake took over a millisecond at the client. A restart of all needs 11,000, so it stops them for more than a second even on eight idle cores. We expect that alone to exceed the limit on p99, unless the growth takes over two minutes.
-A cold client also fetches each route about five times, by arithmetic, since a lookup goes forward from a random key. That was not changed.
+A cold client also fetches each route about five times, by arithmetic, since a lookup goes forward from a random key. [That was mended later](what-a-quiet-client-costs.md).
 We tried giving no second connection to a client that has never had two calls open. A small call then waited behind the first large one, so it was not kept.
 
 ## What went
