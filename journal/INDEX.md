@@ -37,6 +37,7 @@ Written by `go run ./tools/journal`.
 - [Five replicas](decisions/five-replicas.md)
 - [Followers grant credit](decisions/followers-grant-credit.md)
 - [The formats of 0.3.0, agreed once](decisions/formats-of-0.3.md)
+- [A former peer is dialed only when there is something to send](decisions/former-peers-are-not-redialed.md)
 - [A full disk](decisions/full-disk.md)
 - [A gate of 15 minutes](decisions/gate.md)
 - [Where the tail of a write comes from, and a gap between syncs](decisions/group-commit.md)
@@ -127,6 +128,7 @@ Written by `go run ./tools/journal`.
 - [The asker's clock vouches for the lease](decisions/vouched-reads.md)
 - [A replica that has lost its data waits](decisions/waiting-replicas.md)
 - [Weights in place of verdicts](decisions/weights.md)
+- [What a new or quiet client costs](decisions/what-a-quiet-client-costs.md)
 - [What a request costs after the steady path](decisions/write-path-cpu.md)
 - [Crowded ranges count against health, and zones' names are checked](decisions/zones-in-the-status.md)
 
@@ -174,6 +176,7 @@ Written by `go run ./tools/journal`.
 - [Where the slowest writes were](measurements/wake-ups.md)
 
 ## Open bugs
+- [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A storm of elections ends slowly on nodes that are short of CPU (open)](bugs/election-storms-end-slowly.md)
