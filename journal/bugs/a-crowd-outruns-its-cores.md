@@ -23,6 +23,6 @@ A quarter of it is system calls, since each request has a packet to itself. Hand
 - Write p99 during the growth was 586 to 1,516 ms, where 4 clients had 27 at twice the rate. The restart decides that: the median second had 12 to 20 ms, against 17.5.
 - 2.5 to 3.5% of writes took an extra trip, where the limit is 2.
 
-**Not yet tried.** A smaller state for each route, which takes 500 bytes besides its descriptor. Lists of leads that hold only what has changed.
+**Not yet tried.** A smaller state for each route, for which 500 bytes are allocated besides its descriptor. Lists of leads that hold only what has changed.
 
 **Test.** Only that run shows it. `router/crowd_test.go` bounds the costs that were mended.
