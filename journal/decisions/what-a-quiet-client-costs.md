@@ -44,4 +44,4 @@ The first four together, at a fifth of the run's size: 200 clients, 15,700 reque
 
 ## What it costs
 The node's loop looks at the map when it refuses such a request. It never waits for the map's lock, and gives no hint while the map is being changed.
-The product grew by about 150 lines, and by no duration.
+The product grew by 127 lines, and by no duration.
