@@ -106,12 +106,29 @@ func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 	}
 }
 
+// keysInTurn returns keys of one length that go round c's stripes and buckets. Each process hashes keys in its own way, and
+// a row can be lost by chance: to a crowded bucket, or at the end of a long run of rows that are rescued.
+func keysInTurn(c *Cache, count int) (keys []Key) {
+	found, tried := map[*bucket][]Key{}, 0
+	for i := range count {
+		index := c.stripes[i%Stripes].index
+		next := &index[i/Stripes%len(index)]
+		for ; len(found[next]) == 0; tried++ {
+			key := keyOf(fmt.Sprintf("%05x", tried))
+			b := c.stripeOf(key).bucketOf(key)
+			found[b] = append(found[b], key)
+		}
+		keys, found[next] = append(keys, found[next][0]), found[next][1:]
+	}
+	return keys
+}
+
 func TestWhatIsReadOutlastsWhatIsNot(t *testing.T) {
 	c, value := open(t), Row{Value: make([]byte, 1000), Found: true}
 	c.Set(keyOf("read"), value, Wanted)
 	c.Set(keyOf("unread"), value, Wanted)
-	for i := range 10_000 {
-		c.Set(keyOf(fmt.Sprint(i)), value, Wanted)
+	for i, key := range keysInTurn(c, 10_000) {
+		c.Set(key, value, Wanted)
 		if _, hit := c.Get(keyOf("read"), nil); !hit {
 			t.Fatalf("lost after %d other rows", i)
 		}
@@ -153,15 +170,15 @@ func TestRewritesDisplaceNothing(t *testing.T) {
 }
 
 func TestRowsThatChangeSizeTradePlaces(t *testing.T) {
-	const keys = 60_000 // Seven eighths of the cache.
+	const keys = 62_000 // Nine tenths of the cache.
 	c, err := New(64 << 20)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	rng := rand.New(rand.NewPCG(1, 2))
+	rng, all := rand.New(rand.NewPCG(1, 2)), keysInTurn(c, keys)
 	for i := range 4 * keys {
-		c.Set(keyOf(fmt.Sprint(i%keys)), Row{Value: make([]byte, 260+rng.IntN(1280)), Found: true}, Wanted)
+		c.Set(all[i%keys], Row{Value: make([]byte, 260+rng.IntN(1280)), Found: true}, Wanted)
 	}
 	if c.Full() {
 		t.Fatal("the ring has turned")
