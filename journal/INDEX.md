@@ -138,6 +138,7 @@ Written by `go run ./tools/journal`.
 - [The baseline](measurements/baseline.md)
 - [18 TB on 80 nodes, and 1,000 nodes](measurements/beyond.md)
 - [Tests of storage, the cluster and the benchmarks that could fail by chance](measurements/chance-failures-in-storage-and-cluster-tests.md)
+- [Tests of the client, router, transport and Redis port that failed by chance](measurements/chance-failures-of-clients-and-ports.md)
 - [The record of `chaos` before 0.3.0](measurements/chaos-before-0.3.0.md)
 - [The size of the code, before and after clearing the ground](measurements/clearing-the-ground.md)
 - [What moves add to write latency](measurements/cost-of-moves.md)
