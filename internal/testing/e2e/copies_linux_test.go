@@ -327,6 +327,13 @@ func TestAClusterOfOneServesAfterAReboot(t *testing.T) {
 	check(t, errors.Join(os.Remove(filepath.Join(backup, "LOCK")), f.b.LoseToken(), f.b.Start()))
 	f.servesNew()
 	f.Kill()
+	segments, _ := filepath.Glob(f.b.Dir + "/store/log/*.seg")
+	for _, path := range segments { // One that was begun since would make a damaged log of an old one.
+		if _, err := os.Stat(filepath.Join(backup, "store/log", filepath.Base(path))); err != nil {
+			t.Log("the copy lacks", path)
+			check(t, os.Remove(path))
+		}
+	}
 	f.shell("cp", "-r", backup+"/.", f.b.Dir)
 	f.startAndAwait(f.b)
 	f.statusSays("its disk is in doubt")

@@ -212,12 +212,22 @@ func (s *stocked) scrub() {
 
 // Only a leader reads for a client, so the bits flip while the nodes run, in ranges that they lead.
 func TestDamageThatAGetFindsIsHealed(t *testing.T) {
-	s := stock(t, 3, largeValues)
-	s.resume()
+	c := start(t, localcluster.Options{})
+	c.pauseMoves() // A node that is handed a range caches it at once, and its gets then read no file.
+	s := c.stock(largeValues)
+	eventually(t, func() error {
+		s.Kill()
+		s.pids = nil
+		s.resume()
+		s.wait()
+		if nodes := s.status().Nodes; nodes[s.ids[0]-1].Leaders < 3 || nodes[s.ids[1]-1].Leaders < 3 {
+			return fmt.Errorf("the first two nodes have won too few elections: %+v", nodes)
+		}
+		return nil
+	})
 	db, unharmed := s.dial(s.Nodes()...), slices.Repeat([]bool{true}, storedRanges)
 	for _, n := range s.Nodes()[:2] {
 		for found := false; !found; found = len(keptFiles(n)) > 0 || s.status().Nodes[n.ID()-1].Damage.Count > 0 {
-			s.wait("--even")
 			list, r := s.ranges(), 0
 			for r < storedRanges && !(unharmed[r] && list[r].Leader == n.ID()) {
 				r++

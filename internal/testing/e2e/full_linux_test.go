@@ -215,8 +215,10 @@ func TestADiskThatFilledAloneGetsItsSpaceBack(t *testing.T) {
 	}
 	c.putRandom(keys, 256<<10)
 	c.sound()
-	c.leaveFree(n, 250)
-	eventually(t, isFull(1))
+	eventually(t, func() error {
+		c.leaveFree(n, 250) // The node may yet free some room of its own, before it looks.
+		return isFull(1)()
+	})
 	time.Sleep(2 * liveness.Interval) // The leaders hear of it.
 	c.putRandom(10, 256<<10)
 	for i := range keys {

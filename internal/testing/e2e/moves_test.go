@@ -48,15 +48,19 @@ func disksOfSize(t *testing.T, mib int64, indexes ...int) func(*localcluster.Nod
 	}
 }
 
-// leaveFree fills a small disk until so many MiB are free.
+// leaveFree fills a small disk until at most so many MiB are free.
 func (c cluster) leaveFree(n *localcluster.Node, mib uint64) {
 	c.t.Helper()
 	var fs unix.Statfs_t
 	check(c.t, unix.Statfs(n.Dir, &fs))
-	ballast, err := os.Create(filepath.Join(filepath.Dir(n.Dir), "ballast"))
+	ballast, err := os.OpenFile(filepath.Join(filepath.Dir(n.Dir), "ballast"), os.O_CREATE|os.O_WRONLY, 0o600)
 	check(c.t, err)
 	defer ballast.Close()
-	check(c.t, unix.Fallocate(int(ballast.Fd()), 0, 0, int64(fs.Bavail*uint64(fs.Bsize)-mib<<20)))
+	info, err := ballast.Stat()
+	check(c.t, err)
+	if excess := int64(fs.Bavail*uint64(fs.Bsize) - mib<<20); excess > 0 {
+		check(c.t, unix.Fallocate(int(ballast.Fd()), 0, info.Size(), excess))
+	}
 }
 
 func (c cluster) awaitNearlyFull(n *localcluster.Node) {
