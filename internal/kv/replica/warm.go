@@ -34,7 +34,6 @@ func (r *Reader) warmUp(space engine.Space, span ranges.Span) {
 func (r *Reader) coolDown(space engine.Space, span ranges.Span) {
 	r.env.Engine.Cool(space, span)
 	r.warmth.begun.Store(false)
-	r.warmth.done.Store(false)
 }
 
 // CameWarm says that the range was cached as its snapshot arrived, as far as there was room. So it may
