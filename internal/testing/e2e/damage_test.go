@@ -215,18 +215,21 @@ func TestDamageThatAGetFindsIsHealed(t *testing.T) {
 	c := start(t, localcluster.Options{})
 	c.pauseMoves() // A node that is handed a range caches it at once, and its gets then read no file.
 	s := c.stock(largeValues)
-	eventually(t, func() error {
+	var leaders []*localcluster.Node
+	for starts := 1; len(leaders) < 2; starts++ {
+		if starts > 30 {
+			t.Fatal("one node wins nearly all elections at every start")
+		}
 		s.Kill()
 		s.pids = nil
 		s.resume()
 		s.wait()
-		if nodes := s.status().Nodes; nodes[s.ids[0]-1].Leaders < 3 || nodes[s.ids[1]-1].Leaders < 3 {
-			return fmt.Errorf("the first two nodes have won too few elections: %+v", nodes)
-		}
-		return nil
-	})
+		nodes := s.status().Nodes
+		leaders = slices.DeleteFunc(s.Nodes(), func(n *localcluster.Node) bool { return nodes[n.ID()-1].Leaders < 2 })
+		t.Logf("the nodes lead %d, %d and %d ranges", nodes[0].Leaders, nodes[1].Leaders, nodes[2].Leaders)
+	}
 	db, unharmed := s.dial(s.Nodes()...), slices.Repeat([]bool{true}, storedRanges)
-	for _, n := range s.Nodes()[:2] {
+	for _, n := range leaders[:2] {
 		for found := false; !found; found = len(keptFiles(n)) > 0 || s.status().Nodes[n.ID()-1].Damage.Count > 0 {
 			list, r := s.ranges(), 0
 			for r < storedRanges && !(unharmed[r] && list[r].Leader == n.ID()) {
