@@ -146,6 +146,7 @@ Written by `go run ./tools/journal`.
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [Winning back the CPU](measurements/cpu-budget.md)
 - [Where the CPU went](measurements/cpu.md)
+- [Which end-to-end tests fail by chance](measurements/end-to-end-tests-by-chance.md)
 - [Comparing with etcd](measurements/etcd.md)
 - [Every scenario of the check from outside, on 0.3.0](measurements/final-check-of-0.3.0.md)
 - [The first runs of `crowd` and `zones`](measurements/first-crowd-and-zones.md)
