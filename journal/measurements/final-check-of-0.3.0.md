@@ -34,3 +34,33 @@ The six `overload-` scenarios, `slow-one`, `slow-two` and `slow-all` had four co
 
 Three misses of the previous check did not recur on cores of their own. In `slow-one` and `slow-two` the slow nodes led nothing after 2.4 to 3.3 s. The longest gap of `overload-large-values` was 2.1 s.
 `upgrade`, `upgrade-new-calls` and `recover-in-upgrade` passed. The first two take nodes from 0.2.0 and back under load.
+
+## The second round, at `ed2a3d03`
+Seed 7351, on the code as it was frozen for the release. Seven ran at a time on 16 cores, beside the whole of CI and other work, with a load of 75 to 240 on 32 cores.
+
+**All 127 ran, once each. 121 passed, two had only expected failures, and four failed.** They recorded 39.9 million operations, with no wrong answer or lost write.
+81 promises held, and five were broken: B4, D10, D15, D16 and D56. The three upgrades passed. None of the four failures was mended, or run again.
+
+| Scenario | What happened | Cause |
+|---|---|---|
+| `clients-large-values` | **Failed:** a range with values of 1 MiB was silent for 6.5 s, amid moves, while one packet in 50 reset one node's connections. Its refusal was that another node "cannot reach a majority" | Not traced. Its cores were full, but the checker's sleeps ended at most 70 ms late, the run's other faults cost the usual 1.3 to 1.6 s, and only one range of 96 failed through Redis. So it counts as the program's. In the first round that fault cost 3.0 s |
+| `slow-one` | **Failed:** a node that was stopped for half of the time kept its leaders for all 11 s. No call failed, and p99 was 13 ms | The program's. The previous victim was still marked slow, and a mildly slow node keeps its leaders meanwhile. The documents own up to that, and the previous check met it too |
+| `grow-figures` | **Failed:** `status` said that 5.1% of the requests had moved, while the new node had no voter | The program's, and not traced. The load had fallen about 5 s before. Only the figure of progress is wrong |
+| `overload-large-values` | **Failed:** a light client went 5.9 s without a confirmed new key in one range | Probably the machine, but not shown. Simulations shared its cores, a quarter fewer large values were written, and the checker stood still for up to 0.37 s. It has failed whenever its cores were shared, and took 2.1 s on its own |
+| `log-far-behind` | [Expected](../bugs/majority-waits-for-a-backlog.md): 7.6 s | |
+| `net-needed-is-late` | [Expected](../bugs/late-voter-needs-over-five-seconds.md): 5.2 s | |
+
+## `tools/blockfault`
+Every run passed, in both rounds. None had a wrong or unanswered key. The program takes no seed.
+
+| Scenario | Power cuts at `3fdec324` | At `ed2a3d03` |
+|---|---|---|
+| `power` on ext4, xfs and btrfs | 32, 18 and 23 | 32, 20 and 25 |
+| `power` with five nodes, amid moves | 19 | 22 |
+| `failed-writes` | 13 | 17 |
+
+`salvage-power`, `read-outage`, `log-rot`, `bad-sector` and `full` ran on ext4 alone, at `ef9e5a60` and at `ed2a3d03`.
+
+## One line later, at `f4cbe28d`
+One line of the program was removed as the second round ended. There was time only for `upgrade`, `faults-grow`, `faults-zombie`, `disk-old`, `transactions-power` and `moves-zombies`, with seed 9146,
+and for `blockfault power` with five nodes. All passed. **The other 121 scenarios did not run on that commit.** [What no scenario checks](../../tools/check/README.md#not-checked) is listed with them.
