@@ -163,6 +163,7 @@ Written by `go run ./tools/journal`.
 - [Transactions and the new write path, checked from outside](measurements/independent-check-of-transactions.md)
 - [An independent check](measurements/independent-check.md)
 - [Several loops, one sync and the steady path, beside release 0.2.0](measurements/loops-beside-0.2.0.md)
+- [Release 0.3.0 on one machine](measurements/one-machine-0.3.0.md)
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
 - [The main job on 20 cloud VMs of 4 cores](measurements/quarter.md)
 - [Faults on real machines](measurements/real-machines.md)
@@ -200,6 +201,7 @@ Written by `go run ./tools/journal`.
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
+- [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
 
 ## Closed bugs
