@@ -2,8 +2,31 @@
 
 ## Method
 Each set of runs had a fresh cloud VM of 32 cores (AMD EPYC, 128 GiB, one disk with ext4) that ran nothing else. Each build ran its own `drover-lab`, after a `sync`, with no run to warm up. Release 0.2.0 is `292dc0cd`.
-Every run that was started is here, or with [the failure of `surge`](../bugs/surge-meets-its-preloads-compactions.md). "Stolen" is the seconds of CPU that the host withheld during the whole run. **It was often large.**
+Every run that was started is here, or with the failures of [`surge`](../bugs/surge-meets-its-preloads-compactions.md) and [`crowd`](../bugs/a-crowd-outruns-its-cores.md). "Stolen" is the seconds of CPU that the host withheld during the whole run. **It was often large.**
 Times are in ms unless marked. No run that reported had a wrong answer. Only these figures were kept, and not the runs' JSON.
+
+## `grow`, beside 0.2.0
+
+    drover-lab bench grow --short --before 20s --hold 15s --report-only --seed SEED
+
+The new build is `ed2a3d03`, and also took `--load-cores 0`. The builds took turns, with seeds 501 to 503. No figures were kept for the time after the moves.
+
+| Pair | Build | Stolen | Before: write p50; p99 | During: p50 | **p99** | The median second's p99 | Seconds over 20 | Read p99 | Longest stall | Until even, s | CPU for a request, µs | Failed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.2.0 | 3,513 | 19.5; 59.1 | 32.3 | 1,810 | 62.2 | 182 of 182 | 1,769 | 4,392 | Not in 180 | 34.7 | 22,336 |
+| 1 | New | 993 | 6.30; 195 | 8.45 | 233 | 24.4 | 44 of 75 sampled | 224 | 365 | 102 | 34.9 | 0 |
+| 2 | 0.2.0 | 4 | No report | | | | | | | | | |
+| 2 | New | 0.4 | 2.98; 27.0 | 5.66 | 164 | 22.1 | 43 of 80 | 3.58 | 486 | 80 | 28.5 | 0 |
+| 3 | 0.2.0 | 0.5 | 4.35; 34.6 | 4.48 | **9.6** | 8.8 | 1 of 91 | 3.70 | 43 | 91 | 30.2 | 0 |
+| 3 | New | 0.4 | 2.96; 24.2 | 3.30 | **28.9** | 6.5 | 15 of 64 | 3.14 | 90 | 63 | 30.1 | 0 |
+
+The second run of 0.2.0 showed no latencies in its last 90 s of growth, took 160 s to read back, and was ended by the script's time limit of 420 s. Why is not known.
+The new build had no refusal, and made the least number of moves in every run.
+
+- **Write p99 during the moves misses its target of half, and may be worse than 0.2.0's.** Only the third pair can be compared, and there it is 3.0 times. The p50 is 0.74 and the CPU 1.00, where the targets are 0.5 and 0.85.
+- **The VM was unsteady even with no move:** "before" had a p99 of 24 or more in every run, where other VMs gave 6 to 13.
+- In the last run all 15 slow seconds came in the first 20 of the moves. The other 44 had a p99 of 5 to 12, while the disk took up to 750 MB a second.
+  That fits a spell of the host's, but also the start of the moves. [An earlier comparison](grow-beside-0.2.0.md) also had more slow seconds in the new build.
 
 ## `peak`, beside 0.2.0 and etcd
 
@@ -100,5 +123,5 @@ In those three runs the disk wrote at most 7% more in slow seconds than in other
 | Seed 202 | 3; 54 | 501; 470 | 16.4; 17.7 | 35; 59 |
 | Seed 203 | 5; 55 | 396; 512 | 9.2; 19.3 | 169; 74 |
 
-On the first run's VM, ten plain writers that synced each megabyte got 1.7 to 2.2 GiB a second, and 1.2 to 1.6 on growing files, with no sync over 18 ms. So the moves meet no cap on bytes.
+On the VM of seed 102, ten plain writers that synced each megabyte got 1.7 to 2.2 GiB a second, and 1.2 to 1.6 on growing files, with no sync over 18 ms. So the moves meet no cap on bytes.
 **What makes a sync slow was not found.** Discards stood out in one run of three. The rest fits pauses of the host's disk, which cannot be seen from inside.
