@@ -13,13 +13,14 @@ func TestExtraTrips(t *testing.T) {
 	for unix := int64(100); unix < 120; unix++ {
 		c.at = time.Unix(unix, 0)
 		samples = append(samples, c)
+		c.cpu += 2 * time.Second
 		c.calls, c.writes, c.served = c.calls+1000, c.writes+200, c.served+1002
 		if unix < 110 {
 			c.served, c.unserved = c.served+98, c.unserved+50
 		}
 	}
 	r := &Report{Change: Change{Ended: 110}, Figures: Figures{}}
-	want := Figures{"asked_first_percent": 50, "repeated_percent": 5, "extra_trip_percent": 55, "extra_trip_after_percent": 1}
+	want := Figures{"asked_first_percent": 50, "repeated_percent": 5, "extra_trip_percent": 55, "extra_trip_after_percent": 1, "load_busy_cores": 2}
 	if err := r.addTrips(samples); err != nil || !maps.Equal(r.Figures, want) {
 		t.Errorf("got %v, %v; want %v", r.Figures, err, want)
 	}
