@@ -11,3 +11,6 @@ At full size, nodes fell behind for two seconds at each compaction, and then ser
 
 ## The question for the second run
 **Does the cold start still fail requests at full size, once successors warm their caches and newcomers leave the budget of weights alone?**
+
+## The question for a thousand nodes
+**Do 600 nodes grow to 1,000 without a storm, with the planner killed half way?** One machine has the CPU for a quarter of them at most.
