@@ -162,6 +162,7 @@ Written by `go run ./tools/journal`.
 - [Each promise, before and after the fixes](measurements/independent-check-of-promises.md)
 - [Transactions and the new write path, checked from outside](measurements/independent-check-of-transactions.md)
 - [An independent check](measurements/independent-check.md)
+- [The long runs of 0.3.0](measurements/long-runs-of-0.3.0.md)
 - [Several loops, one sync and the steady path, beside release 0.2.0](measurements/loops-beside-0.2.0.md)
 - [Release 0.3.0 on one machine](measurements/one-machine-0.3.0.md)
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
