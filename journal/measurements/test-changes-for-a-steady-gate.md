@@ -1,8 +1,8 @@
 # An independent check of the tests that changed for a steady gate
 
 Many tests were changed so that they would not fail by chance. A fault test may only be replaced by one as strict.
-This check went by the diff from `3fdec324` to `e04bd800`, and not by the reasons given for it. **Every verdict comes from reading:** no test was run against a deliberate bug.
-No test, kept bug or CI job was deleted, no seed changed, and no skip was added. In `.ci`, only the table of the jobs' times changed.
+This check went by the diff from `3fdec324` to `c175d04a`, and not by the reasons given for it. **Every verdict comes from reading:** no test was run against a deliberate bug.
+No test, kept bug or CI job of the first commit was deleted, no seed changed, and no skip was added. In `.ci`, only the table of the jobs' times changed.
 
 ## Weaker
 | Test | What it lets pass |
@@ -18,10 +18,12 @@ No test, kept bug or CI job was deleted, no seed changed, and no skip was added.
 | `TestTopNamesHotKeysAsText` | It asks until the key is named. An escape character still fails it at once |
 | `TestEachExpectedFailureIsAnOpenBug`, in `tools/check` | A silence is excused once the journal has its bug. Nothing checks that users are told, though `docs/limits.md` has both bugs |
 
-Two **lighter conditions** leave every limit as it was:
+These **lighter conditions** leave every limit as it was:
 - `TestTwoSlowDisksElectALeaderInTime`, `TestASplitDoesNotWaitForANewPlannerToWarmUp`, two clusters of the Redis port's tests and `tools/clients` keep their data in memory if 8 GiB are free.
   So the real disk's syncs do not count towards their limits. On a machine with less, they can fail by chance as before.
 - The tests on real nodes in `control` and `bench` run one at a time.
+- `TestDamageThatAGetFindsIsHealed` pauses moves throughout, so no balancing runs beside the repair. A node that is handed a range caches it at once, and the old setup's gets would read no file.
+- `TestAClusterOfOneServesAfterAReboot` removes any newer segment before it puts an old copy back. It met that mixture only by chance, and never does now.
 
 ## Promise changed on purpose
 | Test | Change |
@@ -33,13 +35,13 @@ Two **lighter conditions** leave every limit as it was:
 |---|---|
 | `slow-two` (`ee3a2ae6`) | The old check failed a status that said "even" and excused a slow node, which the manual of 0.2.0 allows. The new one demands that it names that node and that the rest are even. Within the same 90 s no node may be slow, and all five must be even |
 | `moves-needs-snapshots` and its smaller twin | Stricter. The second node dies before the first is ready, and a snapshot must really cross. `moves-ready` keeps the old order |
-| The check of a spoiled disk in a majority | A node that returns alone must be ready once a peer is back, and not before |
+| `disk-old-majority` (`cd3ba700`) | The same faults and checks of the record. A node that returns alone cannot be ready, and must be so once its peers are back |
 | Tests of the router, client, transport, Redis port, API and joins that moved to virtual time | The same assertions, and four lost a retry or an excuse. But work takes no time there, and a write to `bubble`'s network never blocks. The router keeps one test of churn on real sockets |
 | Four tests of a stuck lane between peers | Their links do not time out. None asserts anything about that, and a reconnection cannot free the lane for them |
 | The Redis port's harness, and `dialRedis` | Guards against a hang have a minute for each reply or dial. The harness sees only the pauses that a test makes up; the one test that no pause is seen keeps a live watch |
 | `TestAFrozenLeaderThatReachesItsTimekeeperGivesNoStaleRead` | Stricter. A setup that went wrong was a skip. It gets five tries and then fails, and the read is never tried twice |
 | `busy_node_refuses_in_time`; the test of the heap's prepared pages | Stricter. An expected failure must pass, and the test makes the gap that it used to meet by chance |
-| `pauseMoves`, `freeze`, the frozen client's first attempt, the search for an entry to damage | The setup waits for what it assumed, or hits what it aimed at |
+| `pauseMoves`, `freeze`, the ballast of a disk that fills, the frozen client's first attempt, the search for an entry to damage | The setup waits for what it assumed, or hits what it aimed at |
 | `TestABackupIsOneInstant`, `TestAFlippedBitInOneRosterDoesNotSpread` | The planner is paused around the test's own move, which still takes place |
 | `TestTheNumberOfRangesFollowsTheLiveData` | The same 625 reads a second, as the client counts them |
 | `TestALinkEndsWithItsCertificate`, the failing disk, `TestScansFromMemorySeeOneMoment` | The first two count naps in place of time. The third waits for its readers only after its 3,000 moves |
