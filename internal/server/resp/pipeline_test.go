@@ -198,6 +198,18 @@ func TestAClientMaySendALongPipelineBeforeItReads(t *testing.T) {
 	c.expect(append(slices.Repeat([]string{"OK", "'" + value + "'"}, count), "closed")...)
 }
 
+// In virtual time no accept is late.
+func TestAConnectionMayBeginWithALongPipelineAndHalfClose(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const count = 20_000
+		value := strings.Repeat("v", 1000)
+		c := open(t, nil).dial()
+		c.sendRaw(strings.Repeat(encode("SET", "a", value)+encode("GET", "a"), count))
+		c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+		c.expect(append(slices.Repeat([]string{"OK", "'" + value + "'"}, count), "closed")...)
+	})
+}
+
 func TestManyLargeReadsAreSlowedNotRefused(t *testing.T) {
 	value := strings.Repeat("v", wire.MaxValueBytes)
 	var lines []string
