@@ -58,3 +58,5 @@ Warming empty ranges too made the script `less_late_answer_deposes_no_leader` fa
 
 ## The question for a thousand nodes
 **Do 600 nodes grow to 1,000 without a storm, with the planner killed half way?** One machine has the CPU for a quarter of them at most.
+
+They do not: [the cluster collapsed](../bugs/a-thousand-nodes-collapse.md) before the planner could be killed.
