@@ -183,18 +183,22 @@ Written by `go run ./tools/journal`.
 
 ## Open bugs
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
+- [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A storm of elections ends slowly on nodes that are short of CPU (open)](bugs/election-storms-end-slowly.md)
+- [`EXEC` was once null for no known reason](bugs/exec-is-null-for-no-known-reason.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [A half-copied `ca.crt` closed a node's links](bugs/half-copied-authorities-close-links.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
+- [The hot range goes to a weak node, and stays](bugs/hot-range-goes-to-a-weak-node.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A range whose majority needs a voter that is far behind in the log is down until that has caught up](bugs/majority-waits-for-a-backlog.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
+- [New nodes form an island](bugs/new-nodes-form-an-island.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
@@ -204,6 +208,7 @@ Written by `go run ./tools/journal`.
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
+- [Three failures of the last checks were not traced](bugs/untraced-failures-of-the-last-check.md)
 
 ## Closed bugs
 - [A client that used each session once could take a node past its memory](bugs/abandoned-sessions-exhaust-memory.md)
