@@ -1,5 +1,6 @@
 package cores
 
+import "github.com/drover-kv/drover/internal/base/trial"
 import (
 	"math"
 	"os"
@@ -11,6 +12,8 @@ import (
 
 // quota is the container's limit of CPU, rounded up to at least two cores. The runtime has read it, unless it was given GOMAXPROCS.
 var quota = quotaOf(runtime.GOMAXPROCS(0), runtime.NumCPU(), os.Getenv("GOMAXPROCS") != "")
+
+var noShare = trial.On("noshare")
 
 func quotaOf(processors, cores int, given bool) int {
 	if given || processors >= cores {
@@ -33,6 +36,9 @@ func Usable() int {
 // Until it had a precise timer for that, Linux ended a slice only at its next tick, up to 4 ms late. But it also looks whenever a thread
 // asks for its own CPU time. Unlike a yield, that gives up none of the thread's fair share. See journal/decisions/staying-awake.md.
 func Share() {
+	if noShare {
+		return
+	}
 	var used unix.Timespec
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
 }

@@ -1,5 +1,6 @@
 package store
 
+import "github.com/drover-kv/drover/internal/base/trial"
 import (
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,8 @@ const (
 	syncGapPerReplica = 150 * time.Microsecond
 	maxSyncGap        = 900 * time.Microsecond
 )
+
+var tryGaps = trial.On("gaps")
 
 // inFlight is the disk's work that any loop may start: the log's group commit, and reads.
 type inFlight struct {
@@ -84,7 +87,11 @@ func (s *Store) groupCommit(now clock.Time, anyway bool) clock.Time {
 		return d.nextSyncAt
 	}
 	if anyway || waiters > 0 {
-		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, maxSyncGap))
+		limit := maxSyncGap
+		if tryGaps {
+			limit = [4]time.Duration{maxSyncGap, min(max(2*d.lastSync, maxSyncGap), 1400*time.Microsecond), 2 * time.Millisecond, min(max(2*d.lastSync, maxSyncGap), 3*time.Millisecond)}[trial.Arm()]
+		}
+		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, limit))
 	}
 	return clock.Never
 }

@@ -1,5 +1,6 @@
 package node
 
+import "github.com/drover-kv/drover/internal/base/trial"
 import "time"
 
 const (
@@ -12,6 +13,8 @@ const (
 	// Inputs are counted for as long as so many rounds of a busy node.
 	countedRounds = 16
 )
+
+var tryRest = trial.On("rest")
 
 // rests decides how long input gathers after a round. It goes by how fast input comes, and not by how long
 // rounds take: where system calls are dear, a lone caller's round takes as long as a busy node's does elsewhere.
@@ -26,6 +29,9 @@ func (r *rests) after(began, took time.Duration, inputs int) time.Duration {
 	r.inputs += inputs
 	if rounds := int((began - r.since) / roundEvery); rounds >= countedRounds {
 		*r = rests{since: began, busy: r.inputs >= inputsWorthARest*rounds}
+	}
+	if tryRest {
+		return max(500*time.Microsecond-took, 0)
 	}
 	if !r.busy {
 		return 0

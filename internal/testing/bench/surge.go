@@ -1,5 +1,6 @@
 package bench
 
+import "github.com/drover-kv/drover/internal/base/trial"
 import (
 	"cmp"
 	"context"
@@ -131,6 +132,9 @@ func (s *surgeRun) surgeOnFewCores(ctx context.Context) error {
 		pids = append(pids, n.PID())
 	}
 	rate := s.spec.Rates.Total() / 3
+	if trial.On("low") {
+		rate /= 1.728
+	}
 	if _, err := s.offer(ctx, "resting", rate, load.Callers{Attempts: 1}, time.Second); err != nil {
 		return err
 	}
@@ -139,6 +143,9 @@ func (s *surgeRun) surgeOnFewCores(ctx context.Context) error {
 	}
 	if err := s.findPeak(ctx, rate, "peak_on_few_cores_per_s"); err != nil {
 		return err
+	}
+	if trial.On("few") {
+		return errors.New("only the first peak was asked for")
 	}
 	s.profile(ctx, "ten-times", stepTime, s.spec.Before/2-stepTime)
 	return s.endure(ctx, func() error { return s.offerSurge(ctx, "ten times", severeSurge, s.spec.Before/2) })

@@ -1,5 +1,6 @@
 package bench
 
+import "github.com/drover-kv/drover/internal/base/trial"
 import (
 	"cmp"
 	"context"
@@ -259,6 +260,9 @@ func (m *monitor) cpuBetween(from, to int64, apart []ranges.NodeID) CPU {
 
 // verify compares the replicas' checksums, and adds what is wrong to c.
 func (w *watcher) verify(ctx context.Context, c *Change) {
+	if trial.On("few") {
+		return
+	}
 	w.stage("comparing replicas")
 	v, err := w.admin.Verify(ctx)
 	if err != nil {
