@@ -1,5 +1,6 @@
 package node
 
+import "github.com/drover-kv/drover/internal/base/trial"
 import (
 	"context"
 	"runtime"
@@ -58,6 +59,9 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 		now := h.db.DiskWaitTime()
 		processors := min(usual, cores.Usable()+1)
 		h.loop.spares.room.Store(int32(loopsFor(processors)))
+		if trial.On("procs") {
+			processors = usual
+		}
 		runtime.GOMAXPROCS(processors + spare.step(now-before, interval)) // This does nothing unless the number changes.
 		interval = diskWaitInterval
 		if now == before {

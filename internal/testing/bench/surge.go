@@ -132,6 +132,9 @@ func (s *surgeRun) surgeOnFewCores(ctx context.Context) error {
 		pids = append(pids, n.PID())
 	}
 	rate := s.spec.Rates.Total() / 3
+	if trial.On("wait") {
+		_, _ = s.offer(ctx, "resting", rate/2, load.Callers{Attempts: 1}, 30*time.Second)
+	}
 	if trial.On("low") {
 		rate /= 1.728
 	}
@@ -145,6 +148,7 @@ func (s *surgeRun) surgeOnFewCores(ctx context.Context) error {
 		return err
 	}
 	if trial.On("few") {
+		_ = s.confine(s.cluster.Nodes())
 		return errors.New("only the first peak was asked for")
 	}
 	s.profile(ctx, "ten-times", stepTime, s.spec.Before/2-stepTime)
