@@ -13,10 +13,11 @@ import (
 // sync for which many replicas waited is followed by a gap, in which the next batch gathers.
 // The gap is counted from the start of the sync, so a slow disk never has one. It grows with
 // the number of replicas, so a few callers who wait for their answers hardly meet it, and a lone one never does.
-// See journal/decisions/group-commit.md.
+// A disk that takes long is often one that is short of requests, so the limit is twice the last sync, within bounds.
+// See journal/decisions/group-commit.md and journal/decisions/staying-awake.md.
 const (
 	syncGapPerReplica = 150 * time.Microsecond
-	maxSyncGap        = 900 * time.Microsecond
+	maxSyncGap        = 1400 * time.Microsecond // For a fast disk, two thirds of it.
 )
 
 // inFlight is the disk's work that any loop may start: the log's group commit, and reads.
@@ -84,7 +85,7 @@ func (s *Store) groupCommit(now clock.Time, anyway bool) clock.Time {
 		return d.nextSyncAt
 	}
 	if anyway || waiters > 0 {
-		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, maxSyncGap))
+		s.syncLog(now, SyncLog, min(time.Duration(waiters-1)*syncGapPerReplica, max(2*d.lastSync, maxSyncGap*2/3), maxSyncGap))
 	}
 	return clock.Never
 }
