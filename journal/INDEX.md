@@ -201,7 +201,9 @@ Written by `go run ./tools/journal`.
 - [New nodes form an island](bugs/new-nodes-form-an-island.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
+- [`recover` can set aside a range that had a majority](bugs/recover-sets-aside-a-range-with-a-majority.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
+- [The replicas of a range can differ in its own records](bugs/replicas-differ-in-their-records.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
