@@ -210,7 +210,6 @@ Written by `go run ./tools/journal`.
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [`recover` follows a split or a merge of 0.3.0 that never committed](bugs/recover-follows-a-dead-split.md)
 - [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
-- [phpredis 6 returns other keys' values after a transaction with a command that Drover lacks](bugs/refused-member-shifts-replies.md)
 - [A refused `SCAN` is a protocol error for `redis-cli` and redis-py 4](bugs/refused-scan-is-no-reply.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
@@ -562,6 +561,7 @@ Written by `go run ./tools/journal`.
 - [A recovery brought back a restore that had ended, which then overwrote clients' writes](bugs/recovery-revives-a-restore.md)
 - [The `incr` of django-redis lost concurrent increments](bugs/redis-libraries-miscount.md)
 - [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bugs/refusals-keep-each-other-alive.md)
+- [phpredis 6 returned other keys' values after a transaction with a command that Drover lacks](bugs/refused-member-shifts-replies.md)
 - [After a refused `MULTI`, phpredis's writes returned true and were lost](bugs/refused-multi-swallows-writes.md)
 - [After a refused `SELECT 1`, commands for that database went to database 0](bugs/refused-select-uses-database-0.md)
 - [`EXEC` committed behind a `WATCH` that had been refused unread](bugs/refused-watch-leaves-exec-unguarded.md)

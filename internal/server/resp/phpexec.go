@@ -9,6 +9,11 @@ import "strings"
 // The library cuts a line after so many bytes, and takes the rest for the next one. The shorter is for the reply to EXEC within pipeline().
 const phpredisLineBytes, phpredisShortLineBytes = 4094, 253
 
+// cutForPhpredis shortens an error of EXEC to what the library reads within pipeline().
+func cutForPhpredis(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), phpredisShortLineBytes-len("-\r\n"))], "")
+}
+
 // surprisesPhpredis reports whether an error of EXEC is one that can follow a sound transaction, all of which was queued.
 func surprisesPhpredis(text string) bool {
 	return strings.HasPrefix(text, tryAgain) || strings.HasPrefix(text, unknown) || text == errLacksScript || text == string(errLapsed)

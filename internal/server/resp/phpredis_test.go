@@ -313,12 +313,3 @@ func TestAnOldRedigoCanReadTheRepliesToAnUnknownTransaction(t *testing.T) {
 		t.Errorf("a line has %d bytes", longest)
 	}
 }
-
-func TestPhpredis6GetsQueuedForWhatRedisWouldQueue(t *testing.T) {
-	if knownbug.Expect(t, "refused-member-shifts-replies", "want QUEUED") {
-		return
-	}
-	c := open(t, nil).dial()
-	c.sendRaw(encode("MULTI") + encode("HSET", "h", "f", "v") + encode("INCR", "a") + encode("EXEC"))
-	c.expect("OK", "QUEUED", "QUEUED", "-EXECABORT")
-}

@@ -25,6 +25,9 @@ const (
 
 	// An EXEC that is alone. See phpexec.go.
 	execOfPhpredis
+
+	// A MULTI in capitals. No greeting rules it out, since its transaction gets only replies that Redis gives too. See conn.spoil.
+	multiOfPhpredis
 )
 
 // scanCursorAt has the commands whose errors phpredis misreads, and which argument is their cursor. Drover has only the first.
@@ -37,6 +40,8 @@ func quirkOfName(name []byte) quirk {
 		return ofDjango
 	case string(name) == "EXEC":
 		return execOfPhpredis
+	case string(name) == "MULTI":
+		return multiOfPhpredis
 	case bytes.HasSuffix(name, []byte("SCAN")) && scanCursorAt[string(name)] > 0: // The suffix spares other commands the map.
 		return ofPhpredis
 	}
@@ -46,7 +51,7 @@ func quirkOfName(name []byte) quirk {
 // quirkOf takes a command as it was spelled.
 func quirkOf(args [][]byte) quirk {
 	switch q := quirkOfName(args[0]); {
-	case q == ofDjango && len(args) > 1 && isScriptOfDjango(args[1]), q == ofPhpredis && isScanOfPhpredis(args), q == execOfPhpredis:
+	case q == ofDjango && len(args) > 1 && isScriptOfDjango(args[1]), q == ofPhpredis && isScanOfPhpredis(args), q == execOfPhpredis, q == multiOfPhpredis:
 		return q
 	}
 	return 0

@@ -24,6 +24,9 @@ type transaction struct {
 	queued  []queued
 	held    int    // Bytes reserved for those.
 	refusal string // Once a command has been refused, the reply to EXEC.
+
+	quirk     quirk // Of its MULTI.
+	pipelined bool  // Its client may not be waiting for each reply.
 }
 
 type queued struct {
@@ -43,11 +46,11 @@ var spansKeys = []string{"range", "scan", "keys", "dbsize", "delrange", "flushdb
 func (c *conn) queue(v *verb, args [][]byte) *command {
 	switch t := c.transaction; {
 	case slices.Contains(spansKeys, v.name) || v.name == "script":
-		return refusing(fmt.Sprintf("ERR '%s' cannot be part of a transaction", v.name))
+		return refusingUnlikeRedis(fmt.Sprintf("ERR '%s' cannot be part of a transaction", v.name))
 	case v.name == "select" && string(args[0]) != "0": // The commands behind it are not meant for this database.
 		t.refusal = cmp.Or(t.refusal, "EXECABORT Drover has only database 0")
 	case c.kept()+c.reserved > maxKeptBytes:
-		return refusing(errLongTransaction)
+		return refusingUnlikeRedis(errLongTransaction)
 	case t.refusal == "":
 		t.queued, t.held, c.reserved = append(t.queued, queued{v, slices.Clone(args)}), t.held+c.reserved, 0
 	}
@@ -64,15 +67,19 @@ func (c *conn) kept() int {
 
 // spoil takes a command that has been refused in place of being queued. If the command itself is sound, it gets QUEUED, and EXEC the error:
 // phpredis 6 would stop reading at this one, and take the later replies for those of its next commands.
+// A refusal that will not pass is put off only for what may be a pipeline of that library, since it says more beside its command.
 func (c *conn) spoil(refused *command) {
 	t := c.transaction
+	var atExec string
 	if refused.refusedForNow() {
-		t.refusal = cmp.Or(t.refusal, refused.failed+" "+refused.why)
-		if refused.verb != nil {
-			refused.failed, refused.why, refused.text = "", "", []byte(queuedReply)
-		}
+		atExec = refused.failed + " " + refused.why
+	} else if refused.fitForRedis && t.pipelined && t.quirk == multiOfPhpredis {
+		atExec = "EXECABORT Transaction discarded because of: " + refused.why
 	}
-	t.refusal = cmp.Or(t.refusal, errDiscarded)
+	if atExec != "" {
+		refused.failed, refused.why, refused.text = "", "", []byte(queuedReply)
+	}
+	t.refusal = cmp.Or(t.refusal, atExec, errDiscarded)
 	c.pipe.release(t.held)
 	t.queued, t.held = nil, 0
 }
@@ -81,7 +88,7 @@ func (c *conn) multi([][]byte) *command {
 	if c.transaction != nil {
 		return refusing("ERR MULTI calls can not be nested")
 	}
-	c.transaction = new(transaction)
+	c.transaction = &transaction{quirk: c.quirk}
 	if c.toCache == c.pipe.places+1 {
 		c.transaction.refusal = "EXECABORT " + errCache
 	}
