@@ -148,3 +148,6 @@ func (db *DB) Layers() int { return len(*db.queue.overlay.Load()) }
 
 // EnlargeKeyIndex gives an idle DB an empty index that can list all its keys.
 func (db *DB) EnlargeKeyIndex() { db.keys = keyindex.New(1 << 30) }
+
+// SpareYoungFiles makes a file of values young for an hour, until ShortenWaits.
+func SpareYoungFiles() { blobRewriteAge = time.Hour }

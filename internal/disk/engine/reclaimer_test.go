@@ -165,3 +165,22 @@ func TestANearlyFullDiskKeepsLittleOfWhatWasOverwritten(t *testing.T) {
 	Must(t, s.db.FlushNow())
 	s.shrinks(1.42)
 }
+
+// Each flush leaves a file of which one value stays in use.
+func TestASmallDiskDoesNotFillWithYoungFiles(t *testing.T) {
+	engine.SpareYoungFiles()
+	defer engine.ShortenWaits(true)
+	s := &stock{t: t, fs: vfs.NewMem(), values: map[string]string{}}
+	room := ranges.Room{Free: 400 << 20, Margin: 450 << 20, Reserve: 225 << 20}
+	var err error
+	s.db, err = engine.Open("db", engine.Options{FS: s.fs, MemoryBytes: 32 << 20, Room: func() ranges.Room { return room }})
+	Must(t, err)
+	defer s.db.Close()
+	for round := range 30 {
+		for n := round; n < stockKeys; n++ {
+			s.put(stockKey(0, n), fmt.Sprint(round))
+		}
+		Must(t, s.db.FlushNow())
+	}
+	s.shrinks(10)
+}

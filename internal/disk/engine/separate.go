@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 // separatedBytes is the size from which a value is kept in a file of values, and not beside its key.
@@ -60,16 +63,27 @@ func mostlyStaged(info pebble.CompactionInfo) bool {
 	return 2*staged > len(lowest)
 }
 
+// rewriteAge returns how long a file of values is spared. One value that an open view needs holds a whole young file, and so
+// all that is flushed meanwhile must fit between nearly full and full. Pebble asks only when it opens, so the free space cannot count.
+func rewriteAge(room ranges.Room) time.Duration {
+	const flushedBytesPerS = 256 << 20
+	if slack := room.Margin - room.Reserve; slack > 0 {
+		return time.Duration(min(blobRewriteAge.Seconds(), float64(slack)/flushedBytesPerS) * float64(time.Second))
+	}
+	return blobRewriteAge
+}
+
 // valueSeparationPolicy is asked at the start of each flush and compaction.
 func (db *DB) valueSeparationPolicy() pebble.ValueSeparationPolicy {
+	room := db.opts.Room()
 	policy := pebble.ValueSeparationPolicy{
 		Enabled:               true,
 		MinimumSize:           separatedBytes,
 		MaxBlobReferenceDepth: db.opts.maxValueFiles(),
-		RewriteMinimumAge:     blobRewriteAge,
+		RewriteMinimumAge:     rewriteAge(room),
 		TargetGarbageRatio:    math.Float64frombits(db.reclaimer.deadShare.Load()),
 	}
-	switch room := db.opts.Room(); {
+	switch {
 	case !db.blobsSound.Load():
 		// Pebble panics if a compaction or a rewrite reads a blob file that is missing.
 		policy.MaxBlobReferenceDepth, policy.TargetGarbageRatio = math.MaxInt32, 1
