@@ -515,6 +515,7 @@ Written by `go run ./tools/journal`.
 - [A voter that paused in every interval supported a dead leader for ever](bugs/pausing-voter-supports-a-dead-leader.md)
 - [phpredis took an unknown `EXEC` for a failed `WATCH`](bugs/phpredis-hides-an-unknown-exec.md)
 - [After `hScan`, `sScan` or `zScan`, phpredis returned the values of other keys](bugs/phpredis-hscan-shifts-replies.md)
+- [The usual `WATCH` loop of phpredis applied an unknown `EXEC` twice](bugs/phpredis-repeats-an-unknown-exec.md)
 - [After an error of `SCAN`, phpredis returned the values of other keys](bugs/phpredis-scan-shifts-replies.md)
 - [After a `scan` in another database, phpredis returned the values of other keys](bugs/phpredis-shifts-after-select.md)
 - [After a `scan` in another database, phpredis took a `PONG` for a value or an `OK`](bugs/phpredis-takes-a-pong-for-a-value.md)

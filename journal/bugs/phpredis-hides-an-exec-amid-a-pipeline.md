@@ -11,4 +11,6 @@ Other libraries, which send the same bytes, would then send the whole pipeline a
 
 [A padded `QUEUED`](read-passes-an-unknown-exec.md) had versions 5.3 and 6.2 throw, and stay in step. It [broke 6.4 and two other libraries](padded-queued-breaks-old-libraries.md), and was undone.
 
+**What is mended.** [A loop with `WATCH` now throws before it repeats anything](phpredis-repeats-an-unknown-exec.md). That entry also shows that no reply can have `exec()` itself throw, without harm to another library.
+
 **Tests.** `TestPhpredisItselfThrowsAtAnUnknownExec` and `TestPhpredisThrowsAtAnUnknownExecAmidAPipeline`, which are expected to fail.

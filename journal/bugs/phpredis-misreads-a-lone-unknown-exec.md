@@ -17,4 +17,6 @@ They take `TRYAGAIN` in the same way while an earlier write of the connection is
 
 A padded `QUEUED` cannot help, since each has been sent before `EXEC` comes.
 
+**What is mended.** [A loop with `WATCH` now throws before it repeats anything](phpredis-repeats-an-unknown-exec.md). That entry also shows that no reply can have `exec()` itself throw, without harm to another library.
+
 **Test.** `TestPhpredisThrowsAtAnUnknownExecOutsideAPipeline`, which is expected to fail.

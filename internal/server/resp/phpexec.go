@@ -6,6 +6,10 @@ import "strings"
 // on which programs start again. Nothing tells it from other clients that do not greet, so all get well-formed errors, in the usual time.
 // The replies are laid out so that phpredis throws. See journal/bugs/phpredis-waits-after-a-failed-exec.md and read-passes-an-unknown-exec.md.
 
+// No safe reply to EXEC has the library throw UNKNOWN. But it throws an error of WATCH, with which a program that starts again begins.
+// See journal/bugs/phpredis-repeats-an-unknown-exec.md.
+const errEarlierExec = unknown + " an earlier EXEC of this connection may have been applied; read its keys before you repeat it"
+
 // The library cuts a line after so many bytes, and takes the rest for the next one. The shorter is for the reply to EXEC within pipeline().
 const phpredisLineBytes, phpredisShortLineBytes = 4094, 253
 
@@ -47,6 +51,9 @@ func (p *pipeline) answer(c *command) {
 		c.quirk = 0
 	} else if c.hangsUp() {
 		p.hungUp, p.closed = true, true
+	}
+	if c.likeConflict && c.undecided() {
+		p.owesDoubt.Store(true)
 	}
 	p.replies.addReply(c)
 }

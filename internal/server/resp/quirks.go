@@ -84,11 +84,11 @@ func isScanOfPhpredis(args [][]byte) bool {
 	return len(options) == 0
 }
 
-// ruledOutBy returns the libraries that never send a command. phpredis 5 greets in no way, and django-redis uses redis-py or a fork of it.
+// ruledOutBy returns the libraries that never send a command. phpredis greets in no way, though serverVersion sends a bare HELLO, and django-redis uses redis-py or a fork of it.
 func ruledOutBy(v *verb, args [][]byte) quirk {
 	const phpredis = ofPhpredis | execOfPhpredis
 	switch {
-	case v.name == "hello", v.name == "command":
+	case v.name == "hello" && len(args) > 0, v.name == "command":
 		return phpredis
 	case v.name != "client" || len(args) != 3 || !is(args[1], "LIB-NAME"):
 		return 0

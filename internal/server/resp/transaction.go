@@ -132,7 +132,9 @@ func (c *conn) exec([][]byte) *command {
 	case why != nil:
 		return refusingFor("EXECABORT", why)
 	}
-	return c.commandOf(t, c.pipe.conditionsOf(watches))
+	cmd := c.commandOf(t, c.pipe.conditionsOf(watches))
+	cmd.likeConflict = len(watches) > 0 && c.quirk&^c.ruledOut == execOfPhpredis
+	return cmd
 }
 
 func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
@@ -178,6 +180,8 @@ func (c *conn) watch(keys [][]byte) *command {
 	switch why := c.server.unfinishedUpgrade(); {
 	case c.transaction != nil:
 		return refusing("ERR WATCH inside MULTI is not allowed")
+	case c.pipe.owesDoubt.Swap(false):
+		return refusing(errEarlierExec)
 	case why != nil:
 		return refusingFor("ERR", why)
 	}
