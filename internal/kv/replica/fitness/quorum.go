@@ -88,11 +88,13 @@ func (j *Judge) Ignored() bool {
 	return slices.ContainsFunc(j.Followers, func(f view.Follower) bool { return j.Ignores(&f) })
 }
 
-// CatchingUp reports whether some voter lacks entries, and is getting them. One that is gone has no silence, since that is excused.
+// CatchingUp reports whether some voter lacks entries, and is getting them. The silence of one that is
+// gone, stalled or sent nothing is excused, and so says nothing.
 func (j *Judge) CatchingUp() bool {
 	return slices.ContainsFunc(j.Followers, func(f view.Follower) bool {
 		member, _ := j.State.Desc.Replica(f.ID)
-		return member.Role != ranges.Learner && f.Match < j.Last && f.Peer.Answers() && j.voter(&f).acks.Silence(j.Now()) < IgnoredAfter/2
+		takesEntries := f.Peer.Answers() && !f.Peer.Stalled() && !f.Disowns() && !j.Spare(&f)
+		return member.Role != ranges.Learner && f.Match < j.Last && takesEntries && j.voter(&f).acks.Silence(j.Now()) < IgnoredAfter/2
 	})
 }
 
