@@ -36,7 +36,11 @@ func (s *starvation) untilRunning(now time.Duration) time.Duration {
 
 // starveCPU stops a node for a share of the time. A message takes work of the rest.
 func (n *node) starveCPU(stopped float64, work time.Duration) (heal func()) {
-	n.stopped, n.perMessage = stopped, time.Duration(float64(work)/(1-stopped))
+	perMessage := time.Duration(float64(work) / (1 - stopped))
+	if n.busyUntil > n.c.now && perMessage < n.perMessage { // New messages wait for as long as an earlier fault's queue takes at the new speed.
+		n.busyUntil = n.c.now + (n.busyUntil-n.c.now)/n.perMessage*perMessage
+	}
+	n.stopped, n.perMessage = stopped, perMessage
 	return func() { n.stopped, n.perMessage, n.busyUntil = 0, 0, 0 }
 }
 
