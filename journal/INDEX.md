@@ -372,6 +372,7 @@ Written by `go run ./tools/journal`.
 - [One full disk and one sick node left a range silent](bugs/full-disk-beside-a-sick-node.md)
 - [A full follower got neither a copy nor the entries of an emptied range](bugs/full-follower-gets-neither-copy-nor-entries.md)
 - [A full leader waited for ever for a successor that was gone](bugs/full-leader-awaits-a-lost-successor.md)
+- [A full leader waited for ever for a successor whose disk had stalled](bugs/full-leader-awaits-a-stalled-successor.md)
 - [A range whose leader had a full disk was called healthy](bugs/full-leader-is-called-healthy.md)
 - [A leader with a full disk kept its range if its successor was slow](bugs/full-leader-keeps-its-range.md)
 - [A log that filled during a recovery lost a write that had survived](bugs/full-log-loses-a-write-during-recovery.md)
@@ -619,6 +620,7 @@ Written by `go run ./tools/journal`.
 - [A drained node was called empty while it led a range](bugs/silent-node-is-called-empty.md)
 - [A range that had long been silent was still sent a whole credit of writes](bugs/silent-range-is-sent-a-whole-credit.md)
 - [A very busy range that falls silent holds up its neighbours for a second](bugs/silent-range-takes-the-credit.md)
+- [The simulator counted on a node whose messages it still held for 4 s](bugs/simulator-keeps-an-old-queue.md)
 - [Small transactions that read one long value many times stall other ranges](bugs/slices-of-a-value-stall-other-ranges.md)
 - [Slices of short values passed the weighing](bugs/slices-pass-the-weighing.md)
 - [A slow backup gave up although no range was down](bugs/slow-backup-gives-up.md)
