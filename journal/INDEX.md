@@ -191,7 +191,6 @@ Written by `go run ./tools/journal`.
 - [While the planner keeps changing, a node's return does not end its countdown](bugs/changing-planners-miss-a-return.md)
 - [After a salvage on a full disk, deletes free nothing](bugs/cramped-salvage-frees-nothing.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
-- [A leader whose clock gains more than 0.05% expires keys early](bugs/fast-clock-expires-keys-early.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
@@ -345,6 +344,7 @@ Written by `go run ./tools/journal`.
 - [With round trips over 150 ms, a range that took writes could not transfer its leadership](bugs/far-leader-cannot-transfer.md)
 - [On slow links, some nodes never found a new planner](bugs/far-nodes-never-find-a-new-planner.md)
 - [A write in doubt ended as unknown because its stamp was far ahead](bugs/far-stamp-ends-a-write-unknown.md)
+- [One clock that gained more than 0.05% expired keys early](bugs/fast-clock-expires-keys-early.md)
 - [A full follower stayed full if the deleted keys were few but large](bugs/few-large-deletes-free-nothing.md)
 - [A node passed `/readyz` behind a firewall that spares open connections](bugs/firewalled-port-is-ready.md)
 - [The scrub took padding for rot that 0.1.0 had left torn](bugs/first-version-leaves-torn-padding.md)

@@ -42,7 +42,7 @@ func (w *Witness) Claim(share *instant.Share) {
 	switch {
 	case w.life != alive || w.logOnly:
 	case last.term != 0 && w.Term <= last.term+1:
-		share.Add(w.State, last.term, last.origin.Estimate(share.At))
+		share.Add(w.State, last.term, last.origin.Estimate(w.Peers.Agreed(share.At)))
 	case w.State.Newborn() && !w.State.Dated(): // Only a leader can tell how old the deadlines are.
 		share.Add(w.State, statemachine.Birth.Term, 0)
 	}

@@ -226,7 +226,7 @@ func (r *Reader) get(l *lease, at readClock, req *wire.Request, buf []byte) (_ w
 		return wire.Response{Code: wire.No}, lookup == overdue, err
 	case req.Options.Has(wire.ReturnTTL) && ttl != 0:
 		deadline := at.Clock + at.lag + ttl
-		ttl = min(ttl, deadline-l.origin.Estimate(r.env.Clock())) // The value may be newer than at.
+		ttl = min(ttl, deadline-l.origin.Estimate(r.env.Peers.Agreed(r.env.Clock()))) // The value may be newer than at.
 		resp := wire.Response{Number: statemachine.MillisLeft(max(ttl, 1))}
 		if req.Options.Has(wire.KeysOnly) {
 			resp.Value = append(codec.AppendInt(nil, deadline), at.Marker.Anchor(stored)...)
@@ -258,7 +258,7 @@ func (r *Reader) readClock(l *lease, reading time.Duration, now clock.Time) (c r
 	if l.marked {
 		e := r.expiry.Load()
 		c.Marker, c.Clock = e.marker, reading
-		c.lag = max(e.origin.Estimate(now)-c.Clock, 0)
+		c.lag = max(e.origin.Estimate(r.env.Peers.Agreed(now))-c.Clock, 0)
 	}
 	return c
 }

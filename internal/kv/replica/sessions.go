@@ -50,5 +50,5 @@ func (r *Reader) Lead(now clock.Time) (ranges.Term, time.Duration) {
 	if l == nil || l.closed || !l.confirmedAfter(now.Add(-sessions.ShortRetryWindow)) {
 		return 0, 0
 	}
-	return l.term, min(l.origin.Estimate(now), r.stored()+wire.LeadsLast) + time.Millisecond
+	return l.term, min(l.origin.Estimate(r.env.Peers.Agreed(now)), r.stored()+wire.LeadsLast) + time.Millisecond
 }

@@ -66,6 +66,9 @@ func (s *Store) Backlog() (turns int) {
 // Starvation returns liveness.Tracker.Starvation. Any goroutine may call it.
 func (l *Loop) Starvation() time.Duration { return l.store.node.Peers.Starvation() }
 
+// Agreed calls liveness.Tracker.Agreed. Any goroutine may call it.
+func (l *Loop) Agreed(own clock.Time) clock.Time { return l.store.node.Peers.Agreed(own) }
+
 // SetCrowding calls liveness.Tracker.SetCrowding. Any goroutine may call it.
 func (l *Loop) SetCrowding(wait time.Duration) { l.store.node.Peers.SetCrowding(wait) }
 

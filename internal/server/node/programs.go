@@ -30,6 +30,8 @@ func (n programNode) Submit(req *wire.Request, done func(wire.Response)) {
 
 func (n programNode) ClusterVersion() version.Version { return n.control.ClusterVersion() }
 
+func (n programNode) Agreed(own clock.Time) clock.Time { return n.anyLoop.Agreed(own) }
+
 func (n programNode) SpanOf(key []byte) ranges.Span {
 	if route, known := n.control.RouteOf(key); known {
 		return route.Desc.Span

@@ -22,7 +22,7 @@ const (
 // anchors keep renames from adding to a key's time. They are safe for concurrent use.
 //
 // Ranges' clocks are unrelated. So a rename reads the time that is left, and the new key counts that from a later moment.
-// When a node first renames a key, it notes by when the time is surely up on its own clock. Its later renames go by that, and so take back
+// When a node first renames a key, it notes by when the time is surely up on the clock of Node.Agreed. Its later renames go by that, and so take back
 // all that the key has gained since. It knows the key by its wire.Anchor, which is the first such note: a node's id, and that time.
 type anchors struct {
 	id uint64 // Random. A clock.Machine would not do, since clones share that.
@@ -73,7 +73,7 @@ func (k *Keys) Rename(from, to []byte) error {
 		if seen != "" { // A new time to live may happen to give the same deadline.
 			k.conditions = append(k.conditions, wire.Condition{Test: wire.HasAnchor, Key: from, Value: []byte(seen)})
 		}
-		old.renamed.TTL, old.renamed.Anchor = k.runner.anchors.carry(old.TTL, seen, clock.Now())
+		old.renamed.TTL, old.renamed.Anchor = k.runner.anchors.carry(old.TTL, seen, k.runner.node.Agreed(clock.Now()))
 	}
 	for _, step := range []wire.Step{{Op: wire.DeleteIfPresent, Key: from}, {Op: wire.Put, Key: to, Value: old.Value, Options: wire.Options{TTL: old.TTL}}} {
 		if _, err := k.Take(step); err != nil {

@@ -37,6 +37,8 @@ type Node interface {
 	SpanOf(key []byte) ranges.Span
 	// ClusterVersion says which formats may be written.
 	ClusterVersion() version.Version
+	// Agreed converts a reading of the node's clock to the one by which it ages keys.
+	Agreed(own clock.Time) clock.Time
 }
 
 // A Runner runs the programs that come to one node. It is safe for concurrent use.

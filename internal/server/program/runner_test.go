@@ -28,7 +28,8 @@ func (slowNode) Submit(_ *wire.Request, done func(wire.Response)) {
 	done(wire.Response{Value: wire.AppendOutcome(nil, 0, wire.Outcome{Value: []byte("done")})})
 }
 
-func (slowNode) ClusterVersion() version.Version { return version.Binary }
+func (slowNode) Agreed(own clock.Time) clock.Time { return own }
+func (slowNode) ClusterVersion() version.Version  { return version.Binary }
 
 func (slowNode) SpanOf(key []byte) ranges.Span {
 	return ranges.Span{Start: string(key), End: string(key) + "\x00"}

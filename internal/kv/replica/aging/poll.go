@@ -1,6 +1,7 @@
 package aging
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,9 @@ type Range struct {
 	Wrote statemachine.Position // No write is later.
 
 	Lagged bool // Entries of that term reached this replica late. Others may have lagged too, and agree on too short an age.
+
+	Applied clock.Time // By when this replica itself saw the range's clock reach Clock, unless it is zero.
+	Doubt   float64    // The share by which a boot clock may gain without its node knowing yet.
 }
 
 // Hear takes a replica's answer for a term, which must be the latest so far. The first answer stands: a later one
@@ -76,45 +80,56 @@ func (p *Poll) Ask(now clock.Time) (due bool, next clock.Time) {
 // Result returns a time by which the range's clock had reached r.Clock, or clock.Never if nobody can say. It is not final
 // while a majority has yet to answer, or for a while if a voter that is live could change it.
 func (p *Poll) Result(r Range, live func(ranges.Replica) bool, now clock.Time) (since clock.Time, final bool) {
-	since = p.vouched(r)
-	if mutant.On("expiry-polls-nobody") {
-		return since, true
+	alone, agreed := p.vouched(r)
+	since = r.choose(min(alone, cmp.Or(r.Applied, clock.Never)), agreed, now)
+	return since, p.final(r, r.choose(alone, agreed, now), live, now) || mutant.On("expiry-polls-nobody")
+}
+
+// choose returns the earlier of one boot clock's time and a majority's, unless that clock's gain may be all that they differ by.
+func (r Range) choose(alone, agreed, now clock.Time) clock.Time {
+	if alone < agreed && alone.Add(time.Duration(r.Doubt*float64(now.Sub(alone)))) < agreed {
+		return alone
 	}
+	return agreed
+}
+
+func (p *Poll) final(r Range, since clock.Time, live func(ranges.Replica) bool, now clock.Time) bool {
 	if !r.Desc.Quorum(func(voter ranges.Replica) bool { return p.Heard(voter.ID) }) {
-		return since, false
+		return false
 	}
 	agreed := !r.Lagged && p.settles(r, since) && since != clock.Never && !p.disputes(r, since) || mutant.On("expiry-settles-for-a-majority")
-	return since, agreed || p.began != 0 && now.Sub(p.began) >= patience || !slices.ContainsFunc(r.Desc.Replicas, func(other ranges.Replica) bool {
+	return agreed || p.began != 0 && now.Sub(p.began) >= patience || !slices.ContainsFunc(r.Desc.Replicas, func(other ranges.Replica) bool {
 		return other.Role != ranges.Learner && !p.Heard(other.ID) && live(other)
 	})
 }
 
-// vouched returns the earliest time that either one boot clock or a majority vouches for.
+// vouched returns the earliest time that one boot clock vouches for, and the earliest that a majority does.
 //
 // Only a receipt from the last write or later counts by itself. The range's clock may have lost time before that write,
 // and to make up for it would expire the write's key early.
-func (p *Poll) vouched(r Range) clock.Time {
-	since, earliest := clock.Never, clock.Never
+func (p *Poll) vouched(r Range) (alone, agreed clock.Time) {
+	alone, agreed = clock.Never, clock.Never
+	earliest := clock.Never
 	for _, a := range p.answers {
 		if a.position().Before(r.Wrote) && !mutant.On("expiry-believes-old-receipt") {
 			continue
 		}
 		earliest = min(earliest, a.since(r))
 		if a.age.Measured || mutant.On("expiry-believes-one-wall-clock") {
-			since = min(since, a.since(r))
+			alone = min(alone, a.since(r))
 		}
 	}
-	measured := since != clock.Never
+	measured := alone != clock.Never
 	for _, a := range p.answers {
 		t := p.since(a, r)
 		if measured { // Then nothing need rest on the last leader's clock having run without a stop.
 			t = max(t, earliest)
 		}
-		if t < since && r.Desc.Quorum(func(voter ranges.Replica) bool { return p.seconds(voter.ID, r, t) }) {
-			since = t
+		if t < agreed && r.Desc.Quorum(func(voter ranges.Replica) bool { return p.seconds(voter.ID, r, t) }) {
+			agreed = t
 		}
 	}
-	return since
+	return alone, agreed
 }
 
 // disputes reports whether any voter gives a time well before since.

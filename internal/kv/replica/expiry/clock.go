@@ -5,6 +5,8 @@
 // in between. The package promises that the clock never counts time twice, that a sweep deletes no key which is locked or has been
 // written again, and that a range without expiring keys or sessions sets no alarm. docs/internals/protocol.md has the argument,
 // and package aging carries the clock from one leader to the next.
+//
+// Every clock.Time that it takes or keeps is on the clock of liveness.Tracker.Agreed, but for those in an aging.Moment.
 package expiry
 
 import (
@@ -41,7 +43,7 @@ func (o Origin) when(rangeClock time.Duration) clock.Time {
 }
 
 // localMillisecond is how far this node's clock must advance for the range's to gain
-// a millisecond. It allows for this node's clock being as fast as clock.Passed does.
+// a millisecond. It allows for a majority of clocks being as fast as clock.Passed does.
 func localMillisecond() time.Duration {
 	switch {
 	case mutant.On("expiry-clock-has-no-margin"):
@@ -67,10 +69,19 @@ func NewClock(now clock.Time) Clock { return Clock{clockedAt: now} }
 // Applied follows the applying of an entry that advanced the range's clock. If this
 // replica comes to lead, it counts on from here, which is later than the entry was proposed.
 // A leader that serves applies only its own entries, and has counted their time already.
-func (c *Clock) Applied(timer view.Timer, serves bool) {
+func (c *Clock) Applied(o *view.Own, serves bool) {
 	if !serves && !mutant.On("clock-counts-time-twice") && !mutant.On("expiry-catches-up-lost-time") {
-		c.clockedAt = timer.Now()
+		c.clockedAt = o.Peers.Agreed(o.Now())
 	}
+}
+
+// Age returns that of a replica's receipt.
+func Age(o *view.Own, now aging.Moment) wire.Age {
+	age := aging.Decode(o.Receipt()).Age(now)
+	if age.Measured && !mutant.On("fast-voter-tells-its-own-age") {
+		age.Length = o.Peers.Discount(age.Length)
+	}
+	return age
 }
 
 // HearAge takes a voter's answer to the candidate or the new leader of a term. now is the exact time.

@@ -64,25 +64,39 @@ func NewKeeper(l *view.Leader, c *Clock, host Host) Keeper {
 	return Keeper{Leader: l, clock: c, host: host}
 }
 
+// Now and Due are the Leader's, on the clock of liveness.Tracker.Agreed.
+func (k *Keeper) Now() clock.Time       { return k.Peers.Agreed(k.Leader.Now()) }
+func (k *Keeper) Due(t clock.Time) bool { return k.Leader.Due(k.Peers.Own(t)) }
+
 // Resume sets the origin of a leader that has applied all earlier entries. It reports false while that must wait for voters.
 func (k *Keeper) Resume() bool {
 	if k.State.Dated() {
 		now := k.host.Moment()
-		k.clock.poll.Hear(k.Term, k.Self, aging.Decode(k.Receipt()).Age(now), now.Boot)
-		known := aging.Range{Desc: k.State.Desc, Clock: k.State.Clock(), Wrote: k.State.Wrote()}
+		k.clock.poll.Hear(k.Term, k.Self, Age(k.Own, now), k.Peers.Agreed(now.Boot))
+		known := aging.Range{Desc: k.State.Desc, Clock: k.State.Clock(), Wrote: k.State.Wrote(), Applied: k.clock.clockedAt, Doubt: k.doubt()}
 		known.Lagged = k.clock.laggedIn >= known.Wrote.Term && !mutant.On("late-voters-settle-alone")
 		since, final := k.clock.poll.Result(known, func(voter ranges.Replica) bool { return k.Peers.Peer(voter.Node).Answers() }, k.Now())
 		if !final {
 			k.askAges()
 			return false
 		}
-		k.clock.clockedAt = min(k.clock.clockedAt, since)
+		k.clock.clockedAt = since
 	}
 	if mutant.On("expiry-counts-from-election") {
 		k.clock.clockedAt = k.Now()
 	}
 	k.clock.poll, k.origin = aging.Poll{}, originOf(k.State.Clock(), k.clock.clockedAt)
 	return true
+}
+
+// doubt returns aging.Range.Doubt.
+func (k *Keeper) doubt() (most float64) {
+	for _, f := range k.Followers {
+		if k.clock.poll.Heard(f.ID) && !mutant.On("expiry-believes-an-unchecked-clock") {
+			most = max(most, f.Peer.Doubt())
+		}
+	}
+	return most
 }
 
 func (k *Keeper) askAges() {
