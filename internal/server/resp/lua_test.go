@@ -35,6 +35,7 @@ return cjson.decode('{')
 return {bit.band(0xff, 15, 7), bit.bor(1, 2), bit.bxor(3, 1), bit.bnot(0), bit.lshift(1, 31), bit.rshift(-1, 28), bit.arshift(-16, 2), bit.tohex(255, 4), bit.tobit(2^32 + 1), bit.rol(1, 33)}
 return {redis.sha1hex(''), redis.status_reply('FINE'), redis.error_reply('MINE bad'), redis.error_reply('word')}
 return {pcall(error, 'x') == false, select(2, xpcall(function() error({}) end, type)), select(2, pcall(function() return 7 end))}
+return {select(2, xpcall(function() redis.call('NOSUCH') end, type)), select(2, xpcall(function() error({err = 'A b'}) end, function(e) return e.err end)), type(select(2, pcall(error, {err = 'A b'})))}
 redis.call('SET', KEYS[1], 0.1) local a = redis.call('GET', KEYS[1]) redis.call('SET', KEYS[1], 1700000000123) return {a, redis.call('GETDEL', KEYS[1]), ARGV[1]}
 return {type(redis.call('GET', 'none')), redis.call('PING').ok, type(redis.pcall('NOSUCH').err), #redis.call('TIME')}
 local n = 1 local function add() n = n + 1 end pcall(redis.call, 'NOSUCH') add() return n

@@ -82,7 +82,7 @@ func (m *machine) openBase(base *lua.LTable) {
 		"pairs":        m.iterating(m.next, lua.LNil),
 		"ipairs":       m.iterating(nextItem, lua.LNumber(0)),
 		"tonumber":     toNumber,
-		"pcall":        m.protectedCall,
+		"pcall":        m.pcall,
 		"unpack":       m.unpack,
 		"select": func(l *lua.LState) int {
 			if strings.HasPrefix(lua.LVAsString(l.Get(1)), "#") {
@@ -122,6 +122,16 @@ func (m *machine) openBase(base *lua.LTable) {
 	})
 }
 
+// pcall gives only the text of an error reply, as in Redis, where xpcall does not.
+func (m *machine) pcall(l *lua.LState) int {
+	results := m.protectedCall(l)
+	if text, isError := fieldOf(l.Get(2), "err"); isError && l.Get(1) == lua.LFalse {
+		m.spend(len(text))
+		l.Replace(2, lua.LString(text))
+	}
+	return results
+}
+
 // protectedCall makes its call on a stack of its own. At an error the library cuts every closure off from the
 // variables on the whole stack, also from those of the functions that go on.
 func (m *machine) protectedCall(l *lua.LState) int {
@@ -139,9 +149,6 @@ func (m *machine) protectedCall(l *lua.LState) int {
 	}
 	m.caught(err)
 	raised := raisedBy(err)
-	if text, isError := fieldOf(raised, "err"); isError {
-		raised = lua.LString(text) // As in Redis.
-	}
 	m.work(stepsPerLook / 8)
 	m.spend(len(lua.LVAsString(raised)))
 	return push(l, lua.LFalse, raised)
