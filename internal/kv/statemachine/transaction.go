@@ -336,6 +336,9 @@ func (s *State) Touches(req *wire.Request, now time.Duration) iter.Seq2[[]byte, 
 // Grows reports whether req may add to a range's data, and so needs room on its disks.
 func Grows(req *wire.Request) bool {
 	grows := func(step wire.Step) bool {
+		if step.Op == wire.Expire {
+			return step.Options.TTL >= 0 // Otherwise it deletes.
+		}
 		return !slices.Contains([]wire.Op{wire.Get, wire.OrderedGet, wire.Delete, wire.DeleteIfPresent, wire.CompareAndDelete}, step.Op)
 	}
 	if req.Op.OfTransaction() {
