@@ -3,8 +3,10 @@ package control
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/net/certs"
 )
@@ -25,4 +27,24 @@ func (a *Agent) learnRevoked(ctx context.Context, addr string, runs version.Vers
 		return fmt.Errorf("cannot learn which certificates are revoked: %w", err)
 	}
 	return a.cfg.Keys.Learn(revoked)
+}
+
+// learnRevokedAmidUpgrade follows a join. Older members remember nothing, and each of the others only what it has read since its upgrade.
+// One that cannot be asked does not keep the node out.
+func (a *Agent) learnRevokedAmidUpgrade(ctx context.Context, list *membership.List) {
+	if a.cfg.Keys == nil || list.ClusterVersion >= version.V0_4 {
+		return
+	}
+	var calls sync.WaitGroup
+	for addr, hello := range a.helloMembers(ctx, list) {
+		if hello.Cluster != list.Cluster {
+			continue
+		}
+		calls.Go(func() {
+			if err := a.learnRevoked(ctx, addr, hello.Version); err != nil {
+				a.cfg.Log.Warn("a member may know revocations that this node lacks", "member", hello.Node, "reason", err)
+			}
+		})
+	}
+	calls.Wait()
 }
