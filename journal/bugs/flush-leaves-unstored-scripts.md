@@ -11,3 +11,6 @@
 **Cost.** A node's flushes take turns. One gets `TRYAGAIN` if it has waited 1.25 s for that.
 
 **Test.** `TestAFlushRemovesTheScriptsThatWaitToBeStored`.
+
+**Why another node's is left.** That node took the load while it could not reach the system range. A flush just before the load and one just after it leave it the same things to find, short of trusting two machines' dates.
+To drop the script would lose a confirmed load in the first case. To keep it costs only room, since a name always stands for the same source.

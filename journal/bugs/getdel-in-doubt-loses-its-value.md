@@ -53,3 +53,6 @@ Repeat that until no message is left. The range has now removed a key of whose `
 
 A design can only choose the fault that loses it. An entry could lock the key and leave the last word to the client's node, with "gone" presumed after some seconds. Then only a node that is cut off from a working majority, or stalls, would lose values.
 That needs a new format and a second commit for each such command, and was not built.
+
+**The proof was checked, and holds** where a message is lost or late. One loss lay outside it, and is fixed: [a paused node dropped answers that it had](paused-node-drops-an-answer.md).
+We also weighed giving the value to the connection's next `GETDEL` of the key. That would be a stale read, since others may have seen the key missing before it was sent.

@@ -193,6 +193,11 @@ func (t *Transaction) checkBytes() (err error) {
 	return err
 }
 
+// OnlyReads reports whether q is the Commit of a transaction that changes nothing.
+func (q *Request) OnlyReads() bool {
+	return q.Op == Commit && !new(ReadTransaction(codec.NewReader(q.Value))).Changes()
+}
+
 // checkCommit is CheckSizes for the Value of a Commit.
 func (q *Request) checkCommit() error {
 	r := codec.NewReader(q.Value)

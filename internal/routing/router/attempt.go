@@ -57,9 +57,8 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	case a.moves != c.moves: // It is known not to apply, and is no longer counted.
 		c.mu.Unlock()
 		return
-	case resp.Code == wire.ValueLost: // The attempt stays open, since the write has applied.
-		c.lastErr = errValueLost
-		c.fail(nil)
+	case resp.Code == wire.ValueLost:
+		a.lostValue()
 		return
 	case resp.Code == wire.Moved && !a.settled:
 		c.open = 0
@@ -80,6 +79,22 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	}
 	a.settled = true
 	c.refused(a.target.node, &resp, news)
+}
+
+// lostValue follows the news that the request has applied, and that its answer is gone. Unlocks.
+func (a *attempt) lostValue() {
+	switch c := a.call; {
+	case !c.req.OnlyReads(): // The attempt stays open.
+		c.lastErr = errValueLost
+		c.fail(nil)
+	case a.settled: // The next attempt will hear it too.
+		c.mu.Unlock()
+	default: // It starts afresh, under a new ID.
+		a.settled, c.open, c.moves = true, 0, c.moves+1
+		c.req.ID = c.home.adopt(true)
+		c.home.leave(wire.WriteID{})
+		c.retry(errValueLost, false)
+	}
 }
 
 // refused decides what follows the latest attempt, which has brought no outcome. Unlocks.
