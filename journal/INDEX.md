@@ -334,6 +334,7 @@ Written by `go run ./tools/journal`.
 - [`EXEC` was null although nothing had changed](bugs/exec-is-null-for-no-known-reason.md)
 - [`EXEC` succeeded although its watched key had been written, after a change of leader](bugs/exec-misses-a-write-after-a-change-of-leader.md)
 - [Pipelines of `EXPIRE` on long values left a range unwritable for half a minute](bugs/expire-backlog.md)
+- [A full disk refused `EXPIRE key 0`, which is a delete](bugs/expire-now-needs-room.md)
 - [A node whose certificate had expired was ready](bugs/expired-node-is-ready.md)
 - [A small transaction is refused as too large, for values that are gone](bugs/expired-values-still-weigh.md)
 - [A leader that was moving away handed its range to the same failed successor again and again](bugs/failed-successor-is-chosen-again.md)
@@ -407,6 +408,7 @@ Written by `go run ./tools/journal`.
 - [A node exited once its quota of inodes was used up](bugs/inode-quota-ends-the-process.md)
 - [A needed link that begins to lose large packets both ways silenced its ranges for 5 to 6 s](bugs/jammed-link-times-out-twice.md)
 - [A node could not join while its link to the planner was broken](bugs/join-needs-a-link-to-the-planner.md)
+- [A node that joined through one of 0.3.0 learned no revocations](bugs/join-through-an-old-node-misses-revocations.md)
 - [A range in the middle of a move elected both its faulty voters in turn](bugs/joint-range-elects-faulty-voters.md)
 - [A kept bug was caught for the wrong reason](bugs/kept-bug-trips-an-invariant.md)
 - [A node deleted the last good copy of a range, on an old view of its voters](bugs/kept-files-go-on-an-old-view.md)
@@ -456,6 +458,7 @@ Written by `go run ./tools/journal`.
 - [One missing, empty file made a node exit at every start](bugs/lost-format-marker-stops-a-node.md)
 - [One missing, empty file cost a node all of its data](bugs/lost-manifest-marker-costs-all-data.md)
 - [Transactions that wait for a lost range take all the turns of heavy ones](bugs/lost-range-takes-the-turns.md)
+- [A transaction of reads failed if its answer was lost](bugs/lost-read-is-not-repeated.md)
 - [Two stores that were named as lost go on serving](bugs/lost-stores-go-on-serving.md)
 - [Ordinary Lua was compiled wrongly](bugs/lua-library-miscompiles.md)
 - [A Lua table with a far integer key passed for a long list](bugs/lua-tables-with-far-keys.md)
@@ -510,6 +513,7 @@ Written by `go run ./tools/journal`.
 - [A paused backup lengthens times to live](bugs/paused-backup-lengthens-times-to-live.md)
 - [A pause of the backup command lengthened times to live](bugs/paused-backup-lengthens-ttls.md)
 - [Keys expired late by as long as both followers had been paused](bugs/paused-followers-make-keys-late.md)
+- [A node that woke from a pause lost the values of `GETDEL`s that had been answered](bugs/paused-node-drops-an-answer.md)
 - [A node that was paused during `backup --per-key` lengthened times to live](bugs/paused-node-lengthens-a-backups-times-to-live.md)
 - [A node that was paused during a restore gave keys more time than they had left](bugs/paused-node-lengthens-restored-keys.md)
 - [A node that woke from a pause ran Redis writes whose clients had given up](bugs/paused-node-runs-an-old-write.md)
@@ -718,4 +722,5 @@ Written by `go run ./tools/journal`.
 - [Writes of a Redis pipeline passed earlier ones of their key that got `TRYAGAIN`](bugs/writes-pass-a-refused-one.md)
 - [An address that was heard while there was no planner is kept for ever](bugs/wrong-address-is-kept.md)
 - [The boundaries of `drover split` merged away at once](bugs/wrong-date-undoes-splits.md)
+- [The handler of `xpcall` got a string where Redis gives it a table](bugs/xpcall-gets-a-string.md)
 - [With a late voter, a tie still split the vote](bugs/yield-ends-before-the-answer.md)
