@@ -189,7 +189,6 @@ Written by `go run ./tools/journal`.
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
 - [A bad block still stops its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [While the planner keeps changing, a node's return does not end its countdown](bugs/changing-planners-miss-a-return.md)
-- [After a salvage on a full disk, deletes free nothing](bugs/cramped-salvage-frees-nothing.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
@@ -287,6 +286,7 @@ Written by `go run ./tools/journal`.
 - [A copied directory waits for the operator if another voter's last entry has rotted](bugs/copy-waits-for-a-rotten-entry.md)
 - [A copied directory can wait for a voter that runs 0.1.0](bugs/copy-waits-for-an-old-voter.md)
 - [`KEYS` with a costly pattern keeps other clients out](bugs/costly-patterns.md)
+- [After a salvage on a full disk, deletes free nothing](bugs/cramped-salvage-frees-nothing.md)
 - [Two nodes that dialed each other at once could stay apart for good](bugs/crossed-dials-never-connect.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bugs/damaged-node-is-called-empty.md)
@@ -531,6 +531,7 @@ Written by `go run ./tools/journal`.
 - [The plan of `recover` did not warn of a replica that an earlier recovery had set aside](bugs/plan-hides-the-age-of-a-fenced-copy.md)
 - [The plan of `recover` did not warn that kept files may be old](bugs/plan-hides-the-age-of-kept-files.md)
 - [The planner stayed uneven for good when one range was unlike the rest](bugs/planner-stays-uneven.md)
+- [A salvage that awaited its turn kept all dead values](bugs/postponed-salvage-frees-nothing.md)
 - [After one late vote, all of a range's transactions failed for as long as clients sent them](bugs/probes-keep-transactions-failing.md)
 - [Transactions that rename long values take a small node past its memory](bugs/programs-read-before-they-pay.md)
 - [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bugs/put-off-snapshot-waits-to-be-asked.md)

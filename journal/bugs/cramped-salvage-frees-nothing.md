@@ -1,22 +1,23 @@
 # After a salvage on a full disk, deletes free nothing
 
-Status: open.
-
-**Mended only for a node that applies the deletes of over half of its values.**
+Status: fixed.
 
 **How it showed.** An independent test of full disks filled three nodes of 400 MiB, left one of them 30 MiB, spoiled a block of its values, and deleted four keys of five.
 That node kept 124 MiB for 25 MiB of data, and its lost replica never came back. With two such nodes every put was refused. Without the bad block the room was back within 10 s.
 
 **Cause.** A circle. Until [a cramped salvage](salvage-waits-for-room.md) is finished, no file of values is rewritten. And it waited for room that only those rewrites could give.
 
-**Fix.** The salvage copies only live values, so deletes lower its need. It now notes their size in `UNFINISHED`, and the engine asks for the rest once half are gone, as well as when there is more room.
-With two nodes left 30 MiB, of which one had a cramped salvage, that one then finished it and went from about 130 MiB to 36 and 28, in two runs. No run with the fix had two cramped salvages.
+**A first fix, which the second replaced.** The salvage copies only live values, so the engine asked for the rest of it once half of them were gone. That cost a restart each time. Fewer deletes freed nothing, and the test with one such node failed as before.
+We thought that nothing could be rewritten meanwhile, since Pebble picks the file by itself, and has no way to leave one out.
 
-**Cost.** One more restart each time that the values halve, until a try fits.
+**Fix.** It need not leave one out. A rewrite reads only the blocks that some table refers to. The bad ones were among those only because no compaction had yet dropped the keys that the salvage had deleted.
+The running engine now reads each table's list of blocks, and compacts those that name a bad one, or that the salvage has cut (`engine/unfinished.go`). It goes cell by cell, and copies no value from a file of values.
+Once no such table is left, rewrites resume, and may replace the damaged file like any other. If a table still names a bad block after four rounds, the engine reads its keys' values, since the file may have gone bad in a second place.
 
-**What is left.** Fewer deletes free nothing. And the test with one such node failed as before, in one run. Probably the others had room before half was deleted, after which
-[a follower so deep in its reserve](full-follower-stays-full.md) gets neither entries nor copies.
+The test that found the bug then passed with one such node and with two, in one run each. They went from about 135 MiB to 29 within 10 s of the last delete, with no second restart, and the lost replicas were back.
 
-The whole fix would rewrite the sound files meanwhile. Pebble picks the file to rewrite by itself, and has no way to leave one out, so that was not tried.
+**Cost.** Those compactions, and a read of the damaged files' live blocks at each start. A damaged file that no rewrite has replaced still costs a restart once there is room, and the scrub passes over it until then.
 
-**Test.** `TestDeletesLetACrampedSalvageFinish`. `TestSomeDeletesFreeRoomAfterACrampedSalvage` shows what is left, and is expected to fail.
+**Test.** `TestDeletesFreeRoomAfterACrampedSalvage`, `TestAFileThatASalvageLeftGoesBadAgain` and `TestNoRewriteMeetsTheDamageThatASalvageLeft`, which passed with 500 seeds.
+One of them first showed that a cut table of one key was never compacted (`TestACutTableOfOneKeyIsReplaced`).
+The first test replaces the test of the first fix. That one demanded the restart, and this one demands the room without it.

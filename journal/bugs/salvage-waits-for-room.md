@@ -34,10 +34,10 @@ A file of ballast was weighed too. It is only a larger reserve: a bad file of va
 A salvage that runs out of room now starts over without them (`salvage/unfinished.go`). It cuts out the bad blocks, copies back the sound keys in the cuts, gives up the replicas that it cannot read, and lists the files that it has left in `UNFINISHED`.
 Values in a bad file of values are read, but not copied. That is so little that it may use the log's quarter of the reserve, down to a sixteenth. No sound copy is given up, and the original is kept as before.
 
-While a listed file is in use, the scrub passes over it, and no compaction or rewrite reads any file of values. Pebble panics at a bad one, and rewrites those of a cut table for ever.
+While a listed file is in use, the scrub passes over it, and no compaction or rewrite reads any file of values [until no table leads to a bad block](cramped-salvage-frees-nothing.md). Pebble panics at a bad one, and rewrites those of a cut table for ever.
 Once there is half as much room again, plus half of the margin, the engine stops in its turn for the rest of the salvage. If that fails too, the next try waits for more.
 
-**Cost.** A second restart, which counts as a second finding. Until then, deleted values free room only when their whole file is dead, and `verify` and the scrub find no further damage in the listed files.
+**Cost.** A second restart, which counts as a second finding. Until then, `verify` and the scrub find no further damage in the listed files.
 
 **What is left.** The keys in a cut must still be copied. That is much if a whole table of an upper level is lost, and all the data after three salvages that killed the process. The node then waits as before.
 So it does if a read meets the known damage again, since another such salvage would change nothing.

@@ -52,6 +52,9 @@ func (db *DB) CompactNow() error {
 // DeadValueBytes returns what rewrites of blob files have yet to free.
 func (db *DB) DeadValueBytes() int64 { return summarize(db.pebble.Metrics()).deadValueBytes }
 
+// RewritesValues reports whether background work may read blob files.
+func (db *DB) RewritesValues() bool { return db.blobsSound.Load() }
+
 // ScrubNow checks every file at full speed.
 func (db *DB) ScrubNow() error {
 	return db.unlessWedged(db.scrubber.Pass)

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -67,20 +69,40 @@ func (db *DB) mergedAfter(first string) (bytes int64, _ error) {
 
 // compactAfter rewrites the table that begins with first. Pebble compacts no table of the lowest level, and
 // merely moves any other, unless one overlaps it. So this adds one that deletes a key which is too long to exist.
-func (db *DB) compactAfter(first string) error {
-	end := append([]byte(first), make([]byte, 2*wire.MaxKeyBytes)...)
-	key := end[:len(end)-1]
+func (db *DB) compactAfter(first string) error { return db.compactAcross(noKeyAfter(first)) }
 
+func noKeyAfter(key string) []byte { return append([]byte(key), make([]byte, 2*wire.MaxKeyBytes-1)...) }
+
+// noKeyBefore is like noKeyAfter, but other keys may lie in between. No key has only zeros.
+func noKeyBefore(key string) []byte {
+	lower := bytes.TrimRight([]byte(key), "\x00")
+	lower[len(lower)-1]--
+	return append(lower, bytes.Repeat([]byte{0xff}, 2*wire.MaxKeyBytes)...)
+}
+
+// compactAcross deletes some keys that cannot exist, which are in order, and so rewrites the tables that they span.
+func (db *DB) compactAcross(keys ...[]byte) error {
 	// Unlike a write, an ingestion needs no flush. No other stage has space 0.
+	db.spaceZero.Lock()
+	defer db.spaceZero.Unlock()
 	t := &stagedTables{db: db}
 	if err := t.start(db.tableOptions.BlockSize); err != nil {
 		return err
 	}
-	if err := t.end(t.table.Delete(key)); err != nil {
+	var err error
+	for _, key := range keys {
+		err = cmp.Or(err, t.table.Delete(key))
+	}
+	if err := t.end(err); err != nil {
 		return err
 	}
+	return db.compact(keys[0], append(keys[len(keys)-1], 0))
+}
+
+// compact moves the keys between two to the lowest level that has any, unless the DB stops first.
+func (db *DB) compact(first, last []byte) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() { _ = db.await(ctx.Done()); cancel() }()
-	return db.pebble.Compact(ctx, key, end, false)
+	return db.pebble.Compact(ctx, first, last, false)
 }

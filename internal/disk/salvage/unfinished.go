@@ -29,6 +29,7 @@ func (s *salvager) finishes() bool { return s.finding.File == dbfiles.Unfinished
 
 // leave lists the unwanted files in a draft, in place of evicting them. removed says that the draft lacks some
 // keys that the original could not read. If it changes nothing, the same damage would be reported at every start.
+// To undo an isolation is a change: the engine must then look for the bad blocks afresh.
 func (s *salvager) leave(d *draft, unwanted func(dbfiles.File) bool, removed bool) error {
 	if err := d.flush(); err != nil {
 		return err
@@ -38,12 +39,9 @@ func (s *salvager) leave(d *draft, unwanted func(dbfiles.File) bool, removed boo
 		return err
 	}
 	// Each try costs a restart, so the next waits for a good deal more.
-	room, changed := s.opts.Room(), removed || s.finishes()
+	room, changed := s.opts.Room(), removed || s.finishes() || s.unfinished.Isolated
 	tried := max(room.Free, s.unfinished.FreeBytes)
-	left := dbfiles.Unfinished{FreeBytes: tried + min(tried/2+room.Margin/2, math.MaxInt64-tried), ValueBytes: d.db.LiveValueBytes()}
-	if 2*left.ValueBytes < s.unfinished.ValueBytes && room.Free <= s.unfinished.FreeBytes {
-		left.FreeBytes = s.unfinished.FreeBytes // Deletes brought this try, so that much room is still untried.
-	}
+	left := dbfiles.Unfinished{FreeBytes: tried + min(tried/2+room.Margin/2, math.MaxInt64-tried)}
 	for _, f := range slices.DeleteFunc(files, func(f dbfiles.File) bool { return !unwanted(f) }) {
 		left.Files, changed = append(left.Files, f.Name), changed || !s.unfinished.Has(f)
 	}

@@ -2,10 +2,10 @@ package salvage_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -24,10 +24,28 @@ func cramp(s *Site) {
 	s.Room = func() ranges.Room { return ranges.Room{Free: 128 << 20, Reserve: 256 << 20, Margin: 512 << 20} }
 }
 
+// salvageCramped leaves a site just as its salvages do, since only copies of it run. It returns the replicas that are kept.
+func salvageCramped(s *Site) map[ranges.RangeID]string {
+	cramp(s)
+	opts := s.Options()
+	opts.Room = s.SalvageRoom
+	for restarts := 0; ; restarts++ {
+		_, err := salvage.Run(SiteDir, opts, SpanOf)
+		Must(s.T, err)
+		kept, err := s.Fork().Run()
+		if !engine.IsDamaged(err) || restarts == 3 {
+			Must(s.T, err)
+			return kept
+		}
+		Must(s.T, salvage.NoteDamage(SiteDir, opts, err))
+	}
+}
+
 func TestASalvageOnAFullDiskEnds(t *testing.T) {
 	s := noted(t)
 	cramp(s)
-	s.Heals(4, SiteRanges)
+	s.Fork().Heals(4, SiteRanges)
+	salvageCramped(s)
 	left := dbfiles.ReadUnfinished(s.Mem, SiteDir).Files
 	Expect(t, "files are left", len(left) > 0, true)
 
@@ -105,51 +123,105 @@ func TestAFullDiskCostsASalvageNoReplica(t *testing.T) {
 	}
 }
 
-// dropAfterACrampedSalvage returns a running DB with little room, which has dropped the ranges from first on.
-func dropAfterACrampedSalvage(t *testing.T, first int) (*Site, *engine.DB) {
-	s := noted(t)
-	cramp(s)
-	s.Heals(4, SiteRanges)
-
-	s.Room = func() ranges.Room { return ranges.Room{Free: 16 << 20, Reserve: 32 << 20, Margin: 64 << 20} }
-	db, err := s.Open()
+// freesDrops has a running DB drop the ranges from first on. Without a restart, it must free their values and keep all others.
+func freesDrops(t *testing.T, opts engine.Options, kept map[ranges.RangeID]string, first int) {
+	db, err := engine.Open(SiteDir, opts)
 	Must(t, err)
+	defer db.Close()
 	for r := first; r < SiteRanges; r++ {
 		Drop(db, engine.Home{Space: 1, Range: ranges.RangeID(r)}, SiteSpan(r))
+		delete(kept, ranges.RangeID(r))
 	}
-	if db.FlushNow() == nil {
-		_ = db.CompactNow() // The DB may stop first.
-	}
-	return s, db
-}
-
-func TestSomeDeletesFreeRoomAfterACrampedSalvage(t *testing.T) {
-	if knownbug.Expect(t, "cramped-salvage-frees-nothing", "dead bytes stay") {
-		return
-	}
-	_, db := dropAfterACrampedSalvage(t, 18)
-	defer db.Close()
-	time.Sleep(2 * time.Second)
-	if m := db.Metrics(); db.Err() == nil && m.DeadBytes > m.DiskBytes/8 {
-		t.Errorf("%d dead bytes stay, of %d", m.DeadBytes, m.DiskBytes)
-	}
-}
-
-// Deleted values keep their room until the salvage is done, so it must not wait for that room.
-func TestDeletesLetACrampedSalvageFinish(t *testing.T) {
-	s, db := dropAfterACrampedSalvage(t, 5)
-	Eventually(t, "the DB stops", func() bool { return db.Err() != nil })
-	cause := db.Err()
-	db.Close()
-	Expect(t, "it asks for a salvage", engine.IsDamaged(cause), true)
-
-	s = s.Fork()
-	Must(t, salvage.NoteDamage(SiteDir, s.Options(), cause))
-	s.SalvageRoom = s.Room
-	replicas, err := s.Run()
+	Must(t, db.FlushNow())
+	Eventually(t, "blob files may be rewritten", func() bool { return db.Err() != nil || db.RewritesValues() })
+	Must(t, db.CompactNow()) // Only then are all dead values counted.
+	Eventually(t, "the dead values go", func() bool { return db.Err() != nil || db.DeadValueBytes() < SiteKeys*SeparateBytes/2 })
+	got, err := Dump(db)
 	Must(t, err)
-	for r := range ranges.RangeID(4) {
-		Expect(t, "a sound replica", replicas[r], s.Want[r])
+	Expect(t, "the replicas are as they were", maps.Equal(got, kept), true)
+}
+
+func TestDeletesFreeRoomAfterACrampedSalvage(t *testing.T) {
+	s := noted(t)
+	kept := salvageCramped(s)
+	s.Room = func() ranges.Room { return ranges.Room{Free: 16 << 20, Reserve: 32 << 20, Margin: 64 << 20} }
+	for _, first := range []int{18, 5} {
+		freesDrops(t, s.Fork().Options(), maps.Clone(kept), first)
 	}
-	Expect(t, "lists of what is left", len(s.Files(dbfiles.UnfinishedName)), 0)
+}
+
+// A node that waits for room counts as starting, perhaps for days.
+func TestDeletesFreeRoomWhileASalvageAwaitsItsTurn(t *testing.T) {
+	s := noted(t)
+	kept := salvageCramped(s)
+	opts, enough := s.Options(), dbfiles.ReadUnfinished(s.Mem, SiteDir).FreeBytes+1
+	opts.Room = func() ranges.Room { return ranges.Room{Free: enough, Reserve: enough, Margin: 2 * enough} } // It bears no waste.
+	opts.Postpone = func() bool { return true }
+	freesDrops(t, opts, kept, 18)
+}
+
+func TestNoRewriteMeetsTheDamageThatASalvageLeft(t *testing.T) {
+	sound := []*Site{NewSite(t, SeparateBytes, Compacted), NewSite(t, SeparateBytes, Layered), NewSite(t, SeparateBytes, compactedUnderAView)}
+	for seed := range *salvageSeeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel() // It mostly waits.
+			s, rng := sound[seed%len(sound)].Fork(), rand.New(rand.NewPCG(uint64(seed), 3))
+			s.T = t
+			for range 1 + rng.IntN(2) {
+				harm(s, rng)
+			}
+			kept := salvageCramped(s)
+			if seed%2 == 0 {
+				isolateWithRoom(s)
+			}
+			freesDrops(t, s.Options(), kept, 16)
+		})
+	}
+}
+
+// The bad table spans all but the last key of the one beneath it.
+func TestACutTableOfOneKeyIsReplaced(t *testing.T) {
+	s := NewSite(t, SeparateBytes, Compacted)
+	Must(t, engine.AddTable(SiteDir, s.Options(), 1, map[string]string{"r00/000": "the first", "r19/098": "the last"}, true))
+	path, _ := s.Find("the first")
+	s.Flip(path, s.MiddleOfFilter(path))
+	salvageCramped(s)
+	isolateWithRoom(s)
+}
+
+// isolateWithRoom runs a DB that has no other reason to compact, and never gets its turn to restart.
+func isolateWithRoom(s *Site) {
+	opts := s.Options()
+	opts.Room, opts.Postpone = nil, func() bool { return true }
+	db, err := engine.Open(SiteDir, opts)
+	Must(s.T, err)
+	Eventually(s.T, "blob files may be rewritten", func() bool { return db.Err() != nil || db.RewritesValues() })
+	Must(s.T, db.Close())
+}
+
+// compactedUnderAView leaves two versions of each key in the lowest level, where no compaction comes by itself.
+func compactedUnderAView(s *Site, db *engine.DB) {
+	db.View(1, Everything)
+	s.Overwrite(db, 1, 1)
+	Compacted(s, db)
+}
+
+// The scrub passes over such a file. The second bad block holds a replica's value, or one that is overwritten.
+func TestAFileThatASalvageLeftGoesBadAgain(t *testing.T) {
+	for _, key := range []int{51, 50} {
+		s := noted(t)
+		kept := salvageCramped(s)
+		s.Flip(s.Find(SiteValue(9, key, 0)))
+		db, err := s.Open()
+		Must(t, err)
+		Eventually(t, "the DB stops, or goes on without the block", func() bool { return db.Err() != nil || db.RewritesValues() })
+		cause := db.Close()
+		s = s.Fork()
+		if engine.IsDamaged(cause) {
+			Must(t, salvage.NoteDamage(SiteDir, s.Options(), cause))
+			delete(kept, 9)
+		}
+		salvageCramped(s)
+		freesDrops(t, s.Options(), kept, 18)
+	}
 }

@@ -85,6 +85,16 @@ func (x *ValueIndex) find(h blob.HandleSuffix) (_ place, found bool) {
 	return place{x.offsets.At(i), x.offsets.At(i + 1), row}, true
 }
 
+// CheckValues reads the block that tables know by id.
+func (f *File) CheckValues(x *ValueIndex, id blob.BlockID) error {
+	at, found := x.find(blob.HandleSuffix{BlockID: id})
+	if !found {
+		return corrupt("the file has no block %d", id)
+	}
+	_, err := f.Block(block.Handle{Offset: at.start, Length: at.end - at.start - block.TrailerLen})
+	return err
+}
+
 // Fetch copies the first of values into dst, and with the same read as many of the next as lie
 // close behind it. It returns how many it has copied. The values of ascending keys ascend in a file.
 func (f *File) Fetch(x *ValueIndex, values []Value, dst []byte) (n int, err error) {

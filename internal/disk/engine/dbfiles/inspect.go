@@ -179,6 +179,28 @@ func (in *Inspector) Properties(f File) (table sstable.Properties, opened bool, 
 	return table, true, err
 }
 
+// InspectReference reports whether a table needs only sound blocks of a blob file, which is the given one of its references.
+func (in *Inspector) InspectReference(table File, reference int, values File) (sound bool, err error) {
+	t, err := in.openDirect(in.FS.PathJoin(in.Dir, table.Name), nil)
+	if err != nil {
+		return false, err
+	}
+	defer t.file.Close()
+	needed, err := blockcheck.ReferencedBlocks(t, t.size, in.Tables, reference)
+	if err != nil {
+		return false, err
+	}
+	v, err := in.openDirect(in.FS.PathJoin(in.Dir, values.Name), nil)
+	if IsMissing(err) || IsUnreadable(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer v.file.Close()
+	fault := blockcheck.BlobBlocks(v, v.size, needed)
+	return fault == nil, v.err
+}
+
 // Touch reads the first page of a file.
 func (in *Inspector) Touch(path string) error {
 	r, err := in.openDirect(path, nil)

@@ -15,8 +15,8 @@ type Unfinished struct {
 	Files     []string `json:"files"`      // Those that are damaged or cut.
 	FreeBytes int64    `json:"free_bytes"` // With more than this, the salvage is worth another try.
 
-	// ValueBytes is what the keys had in blob files. The salvage copies a share of that, so it needs less room once they have less.
-	ValueBytes int64 `json:"value_bytes"`
+	// Isolated says that the engine has since found no table that leads to a bad block, and so rewrites blob files again.
+	Isolated bool `json:"isolated,omitempty"`
 }
 
 // ReadUnfinished returns nothing if dir has no such file. One that cannot be read costs only another salvage.

@@ -139,7 +139,7 @@ func (s *Scrubber) scrubPass(below uint64) error {
 func (s *Scrubber) scrubFile(f dbfiles.File) error {
 	faults, err := s.files.Inspect(f, s.paceRead)
 	if len(faults) > 0 && s.store.IsLive(f) {
-		s.awaitTurn()
+		s.AwaitTurn()
 	}
 	// The scrub holds no file back, so this one may have been deleted while it was read.
 	if len(faults) > 0 && s.store.IsLive(f) {
@@ -153,8 +153,8 @@ func (s *Scrubber) scrubFile(f dbfiles.File) error {
 	return err
 }
 
-// awaitTurn holds back a finding while postpone asks for that. No read has met the damage yet.
-func (s *Scrubber) awaitTurn() {
+// AwaitTurn holds back a finding while postpone asks for that. No read has met the damage yet.
+func (s *Scrubber) AwaitTurn() {
 	for began := time.Now(); s.store.Err() == nil && time.Since(began) < longestPostponement && s.postpone(); {
 		select {
 		case <-time.After(postponeGap):
@@ -212,7 +212,7 @@ func (s *Scrubber) scrubManifest() error {
 		if err := s.store.RenewManifestCopy(path); err != nil {
 			s.logger.Warn("cannot write a new copy of the manifest", "err", err)
 		}
-		s.awaitTurn()
+		s.AwaitTurn()
 		// Pebble may have begun another meanwhile, and deleted this one.
 		if current, err := s.files.CurrentManifest(); current != path {
 			return err
