@@ -22,3 +22,6 @@ A fix must therefore store something that ties the absent voter's date to the wr
 | Hold a first deadline until every voter that answers has a receipt | It leaves the bug for a voter that is cut off, and a range of short locks would wait for its slowest disk again and again |
 | Send the reading outside the log too | It would pass the script, which drops only appends, and help with few real faults |
 | Heartbeats carry dates, and a first receipt notes each other voter's | This is the one to try. It changes heartbeats, receipts and ages. A note from before a freeze would make keys early, so a node must first measure its lost time for all ranges, as [leaders with deadlines do](a-key-logged-on-waking-can-expire-early.md) |
+
+[The pace of a majority](fast-clock-expires-keys-early.md) does not help: it compares running boot clocks, and none runs across this outage.
+A note of a voter's date would also have to lapse when that voter falls silent, as [its receipt does](leader-frozen-with-its-witness-expires-a-key-early.md). So it too would leave the bug for one that is cut off.

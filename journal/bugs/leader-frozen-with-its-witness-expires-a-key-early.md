@@ -16,7 +16,16 @@ There the key must be gone, since keys age while their nodes are down, whatever 
 | Tried or considered | Why not |
 |---|---|
 | Count no receipt from before the last write | Tried. The script passes, and `busy_range_ages_in_an_outage` fails: a busy range nearly always stops with a voter behind, so its keys are late by a whole outage with no clock wrong |
-| Void earlier receipts while a voter is not live | A leader that has just woken still takes n3 for live. And after a plain power cut, keys would be late by the outage if n3 had been down and n2 boots last |
-| Have every live voter witness a write, as well | That closes the first gap and not the second, and each such write would wait for the slowest follower |
+| [The pace of a majority](fast-clock-expires-keys-early.md) | Built, and no help: the two frozen clocks are the majority |
+| Have every live voter witness a write | Not built. With the rule below it should close the bug. But each write with a time to live would wait for the farthest follower, and for 1.2 s whenever one fails |
 
-**Test.** `leader_and_witness_freeze_together` is expected to fail.
+**Narrowed.** Each replica now voids earlier receipts, once, when a voter's node has sent no heartbeat for 1.2 s (`Clock.noteSilence`). A leader does so by an empty entry before its next write, so that a follower which lacks that write still counts.
+So the bug needs the reboot to come before n1 or n2 has logged anything with n3 missed, as within 1.2 s of their time. Before, n3 could have been down for any time.
+
+We had rejected this, since keys would be late if n3 had been down and n2 boots last. That was wrong: after a reboot a range waits for all its voters, unless an operator gives `trust`.
+
+**What that costs.** One entry in each range with deadlines that is written while a voter is away. If all then reboot, and one of the other two stays down or has a date that went back, keys are late by the outage.
+By the argument above, any fix has that price. The manual already listed the case.
+
+**Test.** `leader_and_witness_freeze_together` is expected to fail. The two scripts `frozen_pair_*` and `busy_range_with_an_absent_voter_ages_in_an_outage` pass.
+The rule also saves the key in `short_freezes_make_no_key_early`, so the kept bug `short-freezes-go-unseen` is now shown by `one_short_freeze_makes_no_key_early`.

@@ -92,7 +92,7 @@ func (s *raftStorage) record(commit ranges.Index, entries []*raftpb.Entry, mustS
 	s.Commit = commit
 	if mustSync {
 		state := s.HardState()
-		state.Receipt = s.clock.ReceiptAfter(entries, state.Receipt, s.Own.Term, s.env.moment)
+		state.Receipt = s.clock.ReceiptAfter(&s.Own, entries, state.Receipt, s.env.moment)
 		s.disk.needed = s.Log.Append(state, entries)
 	}
 }

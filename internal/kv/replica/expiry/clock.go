@@ -61,6 +61,10 @@ type Clock struct {
 	anew      bool          // The next receipt is to void all earlier ones. See Keeper.AllowForFreeze.
 	slip      time.Duration // The least Slip of the next receipt. See Keeper.compareClocks.
 	laggedIn  ranges.Term   // Of the last entry that came much later than its reading says.
+
+	// The next receipt is to void that of a voter which is silent. All that fell silent before missedAt are seen to. See noteSilence.
+	missesVoter bool
+	missedAt    clock.Time // On the node's own clock.
 }
 
 // NewClock returns that of a replica which is opened now.
@@ -90,23 +94,27 @@ func (c *Clock) HearAge(term ranges.Term, from ranges.ReplicaID, age wire.Age, n
 }
 
 // ReceiptAfter returns the receipt to append together with entries, so that it is durable before they are acknowledged.
-// term is the replica's own.
-func (c *Clock) ReceiptAfter(entries []*raftpb.Entry, old string, term ranges.Term, now func() aging.Moment) string {
+func (c *Clock) ReceiptAfter(o *view.Own, entries []*raftpb.Entry, old string, now func() aging.Moment) string {
 	for _, e := range slices.Backward(entries) {
 		writes, ok := statemachine.DecodeWrites(e.Data)
 		switch at := (statemachine.Position{Term: ranges.Term(e.GetTerm()), Index: ranges.Index(e.GetIndex())}); {
 		case !ok || e.GetType() != raftpb.EntryNormal:
 		case writes.Reading == 0:
 			return "" // The range has no deadlines.
-		case at.Term >= term && (c.anew || old == ""):
-			c.anew, c.slip = false, 0
+		case at.Term >= o.Term && (c.anew || old == ""):
+			c.noteSilence(o)
+			c.anew, c.missesVoter, c.slip = false, false, 0
 			return aging.Receipt{}.Then(at, writes.Reading, now()).Encode()
-		case at.Term >= term:
+		case at.Term >= o.Term:
 			next := aging.Decode(old).Then(at, writes.Reading, now())
 			if next.Steady == at.Index {
 				c.laggedIn = at.Term
 			}
 			next.Slip, c.slip = max(next.Slip, c.slip), 0
+			c.noteSilence(o)
+			if c.missesVoter {
+				next.Steady, c.missesVoter = at.Index, false
+			}
 			return next.Encode()
 		case old != "":
 			return old // A later leader passes this entry on, perhaps after an outage that the old receipt can vouch for.

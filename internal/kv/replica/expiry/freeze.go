@@ -6,6 +6,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica/aging"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
@@ -59,6 +60,19 @@ func (k *Keeper) compareClocks() {
 	}
 }
 
+// noteSilence looks for a voter that has fallen silent. All the others may be frozen together while
+// it is away, and none of them would know. So its receipt must not count for what they write meanwhile.
+func (c *Clock) noteSilence(o *view.Own) {
+	for _, other := range o.State.Desc.Replicas {
+		if other.ID == o.Self || other.Role == ranges.Learner || mutant.On("absent-voter-keeps-its-receipt") {
+			continue
+		}
+		if heard, _ := o.Peers.Peer(other.Node).Clock(); heard.Ours >= c.missedAt && o.Now().Sub(heard.Ours) >= liveness.SupportDuration {
+			c.missesVoter, c.missedAt = true, o.Now()
+		}
+	}
+}
+
 // AllowForFreeze must precede the proposal of writes. After a loss that is large or unknown, it has the leader's own receipt
 // void the earlier ones. While all followers have the whole log, that can wait until the range is writing.
 func (k *Keeper) AllowForFreeze(writing bool) {
@@ -67,6 +81,10 @@ func (k *Keeper) AllowForFreeze(writing bool) {
 		return
 	}
 	k.compareClocks()
+	if writing && !k.HoldsWrites() {
+		k.clock.noteSilence(k.Own)
+		k.mayHaveFrozen = k.mayHaveFrozen || k.clock.missesVoter
+	}
 	if k.mayHaveFrozen && (writing || slices.ContainsFunc(k.Followers, func(f view.Follower) bool { return f.Match < k.Last })) {
 		k.mayHaveFrozen, k.clock.anew = false, true
 		k.AwaitReceipts()
