@@ -25,6 +25,6 @@ A key with 100 s to live was renamed every millisecond, through nodes drawn at r
 | Notes alone, by key and deadline, with no format | A new time to live that gave the same deadline would end early. And no node would know a key that another has renamed |
 
 **Cost.** 16 bytes for each renamed key that has a time to live, which also count toward a transaction's 32 MiB. A node keeps up to 28,000 notes.
-A key's gains can still add up if it never returns to the first process, and each other node renames over 14,000 such keys before it meets that one again.
+A key's gains can still add up if it never returns to the first process, and each other node renames over 14,000 such keys before it meets that one again. [That has its own entry](renames-by-strangers-add-up.md).
 
 **Tests.** `TestRenamesKeepADeadline`, `TestAKeyThatIsRenamedThroughManyNodesEndsOnTime`, `TestAnAnchorLastsAsLongAsItsTimeToLive`, `TestARecordKeepsTheAnchorsOfItsLocks` and `TestAClientCannotUseAnchors`.

@@ -24,11 +24,40 @@ const (
 // Ranges' clocks are unrelated. So a rename reads the time that is left, and the new key counts that from a later moment.
 // When a node first renames a key, it notes by when the time is surely up on the clock of Node.Agreed. Its later renames go by that, and so take back
 // all that the key has gained since. It knows the key by its wire.Anchor, which is the first such note: a node's id, and that time.
+//
+// That node needs no memory, but may never see the key again. So if others keep finding that they have forgotten
+// the key, one of them puts in its own note. Each such node is given twice as long to see the key again as the last.
 type anchors struct {
 	id uint64 // Random. A clock.Machine would not do, since clones share that.
 
 	mu            sync.Mutex
-	recent, older map[wire.Anchor]clock.Time
+	recent, older map[note]clock.Time
+	forgets       bool // It has dropped some.
+}
+
+// A note says by when a key's time is up on the clock of one node.
+type note struct {
+	id  uint64
+	due clock.Time
+}
+
+// An anchor is what a wire.Anchor holds. Its note is replaced once misses reaches 1<<level.
+type anchor struct {
+	note
+	level, misses uint64 // The latter counts renames by nodes that may have forgotten the key, since the note's node saw it.
+}
+
+// An anchor's first word has the id in its low 48 bits, then the level in 4, and the misses in 12.
+const idMask, topLevel = 1<<48 - 1, 12
+
+func (a anchor) encode() wire.Anchor {
+	return wire.Anchor(codec.AppendFixed(codec.AppendFixed(nil, a.id|a.level<<48|a.misses<<52), uint64(a.due)))
+}
+
+func decodeAnchor(a wire.Anchor) anchor {
+	r := codec.NewReader([]byte(a))
+	first := r.Fixed()
+	return anchor{note{first & idMask, clock.Time(r.Fixed())}, first >> 48 & 15, first >> 52}
 }
 
 // carry returns the time to live and the anchor of a key that is renamed, if it had these by now.
@@ -36,30 +65,39 @@ type anchors struct {
 func (as *anchors) carry(ttl time.Duration, a wire.Anchor, now clock.Time) (time.Duration, wire.Anchor) {
 	gain := ttl - clock.Passed(ttl) // Of a clock that runs fast.
 	due := now.Add(ttl + gain + rounding)
-	switch r := codec.NewReader([]byte(a)); {
+	next := anchor{note: note{as.id & idMask, due}}
+	switch seen := decodeAnchor(a); {
 	case a == "":
-		a = wire.Anchor(codec.AppendFixed(codec.AppendFixed(nil, as.id), uint64(due)))
-	case r.Fixed() == as.id:
-		due = clock.Time(r.Fixed())
+	case seen.id == next.id:
+		next, due = anchor{note: seen.note, level: seen.level}, seen.due
 	default:
-		due = as.note(a, due)
+		var forgotten bool
+		due, forgotten = as.recall(seen.note, due)
+		if forgotten {
+			seen.misses++
+		}
+		next.level = min(seen.level+1, topLevel)
+		if seen.misses < 1<<seen.level {
+			next = seen
+		}
 	}
 	if due <= now {
 		return -1, ""
 	}
-	return min(ttl, due.Sub(now)), a
+	return min(ttl, due.Sub(now)), next.encode()
 }
 
-// note returns the earliest time that it has been given for a.
-func (as *anchors) note(a wire.Anchor, due clock.Time) clock.Time {
+// recall returns the earliest time that it has been given for n, and whether it may have forgotten an earlier one.
+func (as *anchors) recall(n note, due clock.Time) (_ clock.Time, forgotten bool) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	due = min(due, cmp.Or(as.recent[a], as.older[a], due))
+	known := cmp.Or(as.recent[n], as.older[n])
+	due, forgotten = min(due, cmp.Or(known, due)), known == 0 && as.forgets
 	if as.recent == nil || len(as.recent) >= keptAnchors {
-		as.older, as.recent = as.recent, map[wire.Anchor]clock.Time{}
+		as.forgets, as.older, as.recent = as.older != nil, as.recent, map[note]clock.Time{}
 	}
-	as.recent[a] = due
-	return due
+	as.recent[n] = due
+	return due, forgotten
 }
 
 // Rename moves the value and the deadline of a key, which must exist, to another.

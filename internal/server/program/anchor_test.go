@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // Each rename takes a millisecond. Half of the clocks gain all that they may, and the first node is soon gone.
@@ -34,6 +35,52 @@ func TestAKeyThatIsRenamedThroughManyNodesEndsOnTime(t *testing.T) {
 			t.Errorf("through %d nodes, a key with %v to live has lasted for %v", nodes, life, now)
 		}
 	}
+}
+
+// renameUntilGone renames a key every millisecond, through the node that next returns, and requires it to end on time.
+func renameUntilGone(t *testing.T, next func() *anchors) {
+	const life, rename = 100 * time.Second, time.Millisecond
+	var now, ttl time.Duration
+	var anchor wire.Anchor
+	for deadline, node := life, new(anchors); now < deadline && now < 2*life; node = next() {
+		ttl, anchor = node.carry(deadline-now, anchor, clock.Time(time.Duration(node.id)*time.Hour+now))
+		now += rename
+		deadline = now + ttl
+	}
+	t.Logf("it is %v late", now-life)
+	if now < life || now > life+life/1000+time.Second {
+		t.Errorf("a key with %v to live has lasted for %v", life, now)
+	}
+}
+
+func TestRenamesAddNothingUpOnNodesThatForgetTheKey(t *testing.T) {
+	for _, nodes := range []int{1, 2, 3, 20} {
+		random, all := rand.New(rand.NewPCG(1, 2)), make([]anchors, nodes)
+		for i := range all {
+			all[i].id = uint64(1 + i)
+			for other := range 2*keptAnchors + 1 {
+				_, a := new(anchors).carry(time.Hour, "", clock.Time(other))
+				all[i].carry(time.Hour, a, 1)
+			}
+		}
+		renameUntilGone(t, func() *anchors {
+			node := &all[random.IntN(nodes)]
+			clear(node.recent) // As if it had renamed as many again.
+			clear(node.older)
+			return node
+		})
+	}
+}
+
+func TestRenamesAddNothingUpIfNoProcessSeesTheKeyTwice(t *testing.T) {
+	if knownbug.Expect(t, "renames-by-strangers-add-up", "has lasted for 3m20s") {
+		return
+	}
+	var id uint64
+	renameUntilGone(t, func() *anchors {
+		id++
+		return &anchors{id: id}
+	})
 }
 
 func TestAClientCannotUseAnchors(t *testing.T) {
