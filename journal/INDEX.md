@@ -189,6 +189,7 @@ Written by `go run ./tools/journal`.
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
 - [A bad block still stops its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [While the planner keeps changing, a node's return does not end its countdown](bugs/changing-planners-miss-a-return.md)
+- [A wrong clock still moves deadlines while the other nodes cannot show that it is wrong](bugs/clocks-that-cannot-be-told-apart.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
@@ -210,6 +211,7 @@ Written by `go run ./tools/journal`.
 - [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
 - [A refused `SCAN` is a protocol error for `redis-cli` and redis-py 4](bugs/refused-scan-is-no-reply.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
+- [Renames add to a key's time while no process sees the key twice](bugs/renames-by-strangers-add-up.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [A script that changes two busy keys can fail, and holds up others](bugs/script-on-two-busy-keys-fails.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)

@@ -20,7 +20,7 @@ Nothing stored or sent has a new form, so this works as soon as a node restarts.
 | Take 1% off an age that only one boot clock gives | A dead leader and a lagging voter would make keys 6 s late, with no clock wrong |
 | Pad each deadline by 1%, up to a limit | It would hide the table below, but changes what replicas apply and what `PTTL` says |
 
-**What is left.** A gain cannot be told from a delay until it exceeds a round trip. Three trackers, in `TestOneWrongClockDoesNotSetThePace`, gave these totals. They do not grow with a key's life.
+**What is left** is [an open bug](clocks-that-cannot-be-told-apart.md). A gain cannot be told from a delay until it exceeds a round trip. Three trackers, in `TestOneWrongClockDoesNotSetThePace`, gave these totals. They do not grow with a key's life.
 
 | A heartbeat takes up to | Gained as a clock jumps to 1% fast | Lost as it jumps back |
 |---|---|---|
