@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -11,8 +12,24 @@ import (
 
 const trustedFile = "trusted.json"
 
-// Trusted has the History of each store for which an operator has vouched, as of the last time that one did.
-type Trusted map[ranges.NodeID]History
+// Trusted has the histories that stores had when an operator vouched for them. None of a store's goes on from another.
+// A count of boots does not order them, since an old disk counts again from where it was.
+type Trusted map[ranges.NodeID][]History
+
+// Add reports whether h is news. It then takes the place of those from which it goes on. No slice is changed in place.
+func (t Trusted) Add(node ranges.NodeID, h History) bool {
+	if len(h) == 0 || slices.ContainsFunc(t[node], func(known History) bool { return known.includes(h) }) {
+		return false
+	}
+	t[node] = append(slices.DeleteFunc(slices.Clone(t[node]), h.includes), h)
+	return true
+}
+
+// includes reports whether h has the last boot of another.
+func (h History) includes(other History) bool {
+	last := other.Latest()
+	return slices.ContainsFunc(h, func(r BootRecord) bool { return r.Boot == last.Boot && r.Nonce == last.Nonce })
+}
 
 type savedTrusted struct {
 	Cluster wire.ClusterID `json:"cluster"`

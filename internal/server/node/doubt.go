@@ -80,7 +80,7 @@ func (h *storeHost) Trust() (api.Trusted, error) {
 		return result, nil
 	}
 	if h.control.ClusterVersion() >= version.TrustedHistories {
-		if err := h.learnTrusted(identity.Trusted{h.id.Node: h.id.History.Recent()}); err != nil {
+		if err := h.learnTrusted(identity.Trusted{h.id.Node: {h.id.History.Recent()}}); err != nil {
 			return result, err
 		}
 	}

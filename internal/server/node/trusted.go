@@ -27,18 +27,21 @@ func (inc *incarnation) learnTrusted(heard identity.Trusted) error {
 	defer w.trusted.learning.Unlock()
 	all, news, again := identity.Trusted{}, false, w.trusted.lost
 	maps.Copy(all, *w.trusted.all.Load())
-	for node, history := range heard {
-		if history.Latest().Boot <= all[node].Latest().Boot {
-			continue
-		}
-		all[node], news = history, true
-		w.trusted.lost = w.trusted.lost && node == inc.dir.Identity().Node
-		if again && w.Seen(node).Boot > history.Latest().Boot {
-			continue // It may have judged this one long ago, and then seen the store go on from there.
-		}
-		if err := w.contradicts(node, history); err != nil {
-			noteOldDiskVoted(inc.cfg, inc.dir, fmt.Errorf("%v was trusted, but %w", node, err))
-			inc.forked.Raise()
+	for node, histories := range heard {
+		for _, history := range histories {
+			added := all.Add(node, history)
+			if !added {
+				continue
+			}
+			news = true
+			w.trusted.lost = w.trusted.lost && node == inc.dir.Identity().Node
+			if again && w.Seen(node).Boot > history.Latest().Boot {
+				continue // It may have judged this one long ago, and then seen the store go on from there.
+			}
+			if err := w.contradicts(node, history); err != nil {
+				noteOldDiskVoted(inc.cfg, inc.dir, fmt.Errorf("%v was trusted, but %w", node, err))
+				inc.forked.Raise()
+			}
 		}
 	}
 	if !news {

@@ -28,24 +28,19 @@ func TestATrustedHistoryWarnsOnlyIfItLacksWhatWasSeen(t *testing.T) {
 		"seen in more boots elsewhere": {ended.Begin(7).Begin(8), 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			dir, err := identity.Open(t.TempDir())
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer dir.Close()
-			inc := &incarnation{cfg: Config{Log: slog.New(slog.DiscardHandler)}, dir: dir, forked: wake.NewSignal()}
-			inc.witness, _ = newWitness(dir, inc.cfg.Log)
+			inc := newJudge(t)
+			dir := inc.dir
 			if _, err := inc.witness.vouch(2, string(c.met.Append(nil))); err != nil {
 				t.Fatal(err)
 			}
 			inc.witness.Observe(2, c.met.Latest().Boot, c.synced)
-			if err := inc.learnTrusted(identity.Trusted{2: trusted}); err != nil {
+			if err := inc.learnTrusted(identity.Trusted{2: {trusted}}); err != nil {
 				t.Fatal(err)
 			}
 			if fork, warns := dir.Fork(); warns != c.warns {
 				t.Errorf("it warns: %v, %+v", warns, fork)
 			}
-			if kept, _ := dir.LoadTrusted(); kept[2].Latest() != trusted.Latest() {
+			if kept, _ := dir.LoadTrusted(); len(kept[2]) != 1 || kept[2][0].Latest() != trusted.Latest() {
 				t.Errorf("it has kept %v", kept)
 			}
 		})
@@ -73,10 +68,51 @@ func TestADamagedRecordOfTrustRaisesNoFalseAlarm(t *testing.T) {
 		return warns
 	}
 	twoBoots := identity.History{}.Begin(1).Begin(2)
-	if warnsOf(identity.Trusted{2: twoBoots}) {
+	if warnsOf(identity.Trusted{2: {twoBoots}}) {
 		t.Fatal("it holds a later boot against a record that it had lost")
 	}
-	if !warnsOf(identity.Trusted{2: twoBoots, 3: twoBoots}) {
+	if !warnsOf(identity.Trusted{2: {twoBoots}, 3: {twoBoots}}) {
 		t.Error("it excuses a record that is new")
 	}
+}
+
+func TestASecondTrustIsJudgedWhateverItsBoot(t *testing.T) {
+	old := identity.History{}.Begin(1)
+	sound := old.Begin(2).Begin(3)
+	for name, c := range map[string]struct {
+		second identity.History
+		kept   int // With two, it must warn.
+	}{
+		"the same":                       {sound, 1},
+		"an earlier one of that disk":    {old.Begin(2), 1},
+		"a later one of that disk":       {sound.Begin(4), 1},
+		"an old disk with fewer boots":   {old.Begin(7), 2},
+		"an old disk with as many boots": {old.Begin(7).Begin(8), 2},
+		"an old disk with more boots":    {old.Begin(7).Begin(8).Begin(9), 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inc := newJudge(t)
+			if _, err := inc.witness.vouch(2, string(sound.Append(nil))); err != nil {
+				t.Fatal(err)
+			}
+			if err := errors.Join(inc.learnTrusted(identity.Trusted{2: {sound}}), inc.learnTrusted(identity.Trusted{2: {c.second}})); err != nil {
+				t.Fatal(err)
+			}
+			kept, _ := inc.dir.LoadTrusted()
+			if _, warns := inc.dir.Fork(); warns != (c.kept == 2) || len(kept[2]) != c.kept {
+				t.Errorf("it warns: %v, and passes on %v", warns, kept)
+			}
+		})
+	}
+}
+
+func newJudge(t *testing.T) *incarnation {
+	dir, err := identity.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { dir.Close() })
+	inc := &incarnation{cfg: Config{Log: slog.New(slog.DiscardHandler)}, dir: dir, forked: wake.NewSignal()}
+	inc.witness, _ = newWitness(dir, inc.cfg.Log)
+	return inc
 }
