@@ -173,6 +173,20 @@ func (t *Transfer) enterPhase(next phase) {
 
 func (t *Transfer) end() { t.phase, t.to, t.deadline, t.evicts = none, 0, 0, false }
 
+func (t *Transfer) hasDrainedTo(f *view.Follower) bool {
+	return t.phase == draining && f.Applied >= t.Change && f.Match == t.Last && t.State.Applied == t.Last
+}
+
+// readySuccessor returns a follower that could take over at once, or zero. That spares the range an election which it would likely win.
+func (t *Transfer) readySuccessor() ranges.ReplicaID {
+	for i := range t.Followers {
+		if f := &t.Followers[i]; t.hasDrainedTo(f) && f.ID != t.past.lastSuccessor && t.health.CouldLead(f) && t.health.Willing(f) {
+			return f.ID
+		}
+	}
+	return 0
+}
+
 // An Outcome is what a leader must do about its transfer.
 type Outcome uint8
 
@@ -200,7 +214,7 @@ func (t *Transfer) Drive() Outcome {
 		}
 		t.enterPhase(draining)
 	}
-	if t.phase == draining && f.Applied >= t.Change && f.Match == t.Last && t.State.Applied == t.Last {
+	if t.hasDrainedTo(f) {
 		if t.past.lastSuccessor != 0 {
 			t.past.noTransferUntil = t.Now().Add(transferBackoff)
 		}
@@ -230,6 +244,10 @@ func (t *Transfer) Drive() Outcome {
 	case t.DiskFull() && t.health.MajorityMayHaveRoom() && !t.health.CatchingUp():
 		return MakeWay // It can only refuse writes, and proposes nothing that would show a broken link.
 	case t.evicts && (t.health.Dispensable() || mutant.On("failed-transfer-deposes-needed-leader")):
+		if other := t.readySuccessor(); other != 0 {
+			t.to = other
+			return t.Drive()
+		}
 		return MakeWay // It is too slow even to transfer its leadership.
 	default:
 		t.past.noTransferUntil = t.Now().Add(earlyTransferBackoff)
