@@ -79,6 +79,10 @@ func (inc *incarnation) sendNotes(ctx context.Context, to ranges.NodeID, seen id
 	if !known {
 		return fmt.Errorf("the address of %v is not known", to)
 	}
+	return inc.sendNotesTo(ctx, addr, seen)
+}
+
+func (inc *incarnation) sendNotesTo(ctx context.Context, addr string, seen identity.Sightings) error {
 	body, _ := json.Marshal(notes{Cluster: inc.dir.Identity().Cluster, Seen: seen, Trusted: *inc.witness.trusted.all.Load()}) // It has only numbers.
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"sync"
@@ -38,7 +40,7 @@ func (inc *incarnation) learnTrusted(heard identity.Trusted) error {
 			if again && w.Seen(node).Boot > history.Latest().Boot {
 				continue // It may have judged this one long ago, and then seen the store go on from there.
 			}
-			if err := w.contradicts(node, history); err != nil {
+			if err := cmp.Or(w.contradicts(node, history), inc.hasRunBeside(node, history)); err != nil {
 				noteOldDiskVoted(inc.cfg, inc.dir, fmt.Errorf("%v was trusted, but %w", node, err))
 				inc.forked.Raise()
 			}
@@ -52,6 +54,18 @@ func (inc *incarnation) learnTrusted(heard identity.Trusted) error {
 	return inc.dir.SaveTrusted(all)
 }
 
+// handOnTrusted is for a store that is about to be retired, and so will meet no peer. It may be the only one that is up and knows of a trust.
+func (inc *incarnation) handOnTrusted(ctx context.Context, heard map[string]sightingReport) {
+	if len(*inc.witness.trusted.all.Load()) == 0 {
+		return
+	}
+	var sending sync.WaitGroup
+	for addr := range heard {
+		sending.Go(func() { _ = inc.sendNotesTo(ctx, addr, nil) }) // One is enough, and each has just answered.
+	}
+	sending.Wait()
+}
+
 // contradicts returns an error if this node has seen a store do what one of its histories, which need not be the latest, lacks.
 func (w *witness) contradicts(node ranges.NodeID, history identity.History) error {
 	w.mu.Lock()
@@ -61,6 +75,27 @@ func (w *witness) contradicts(node ranges.NodeID, history identity.History) erro
 		return nil // It has gone on from there, and was admitted.
 	}
 	return history.Explain(w.Seen(node))
+}
+
+// hasRunBeside is contradicts for a copy of this directory's own store, which is its own witness if it was free to vote.
+func (inc *incarnation) hasRunBeside(node ranges.NodeID, history identity.History) error {
+	id, last := inc.dir.Identity(), history.Latest()
+	if id.Retired == node { // The peer that knows of the trust may have refused it first.
+		aside, _ := inc.dir.SetAsideStores() // Those that cannot be read show nothing.
+		for _, s := range aside {
+			if s.Identity.Cluster == id.Cluster && s.Identity.Node == node {
+				id = s.Identity
+			}
+		}
+	}
+	if id.Node != node || id.Doubted || id.History.Explain(identity.Sighting{Boot: last.Boot, Nonce: last.Nonce}) == nil {
+		return nil
+	}
+	own := identity.Sighting{Boot: id.History.Latest().Boot, Nonce: id.History.Latest().Nonce}
+	if h := inc.host.Load(); h != nil && h.id.Node == node {
+		own.Synced = uint64(h.raftLog.Synced())
+	}
+	return history.Explain(own)
 }
 
 func (w *witness) oweAll() {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -47,7 +48,12 @@ func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History
 	for _, m := range likelyWitnesses(inc.control.MemberList().Members, id.Node, inc.witness.Seen) {
 		retryable[m.Addr] = retryable[m.Addr] || mayBeUp(m)
 	}
-	return checkSightings(id, history, inc.cfg.Join, inc.collectSightings(ctx, id, retryable))
+	heard := inc.collectSightings(ctx, id, retryable)
+	err := checkSightings(id, history, inc.cfg.Join, heard)
+	if errors.Is(err, identity.ErrOutdated) {
+		inc.handOnTrusted(ctx, heard)
+	}
+	return err
 }
 
 func mayBeUp(m membership.Member) bool { return !m.Dead && !m.Retired && !m.Removed }

@@ -599,11 +599,6 @@ func (f forgetful) startsWithoutA() {
 	f.neverStale("without A")
 }
 
-// hideCopyOfB leaves B's directory as a snapshot of its blocks would, with no sign that it has been copied.
-func (f forgetful) hideCopyOfB() {
-	check(f.t, os.Chtimes(filepath.Join(f.b.Dir, "tripwire"), time.Unix(1, 0), time.Time{}))
-}
-
 // stopAndCopyB leaves B's machine up when the copy is put back.
 func (f forgetful) stopAndCopyB() (restore func()) {
 	backup := filepath.Join(f.t.TempDir(), "copy")

@@ -1,0 +1,5 @@
+package identity
+
+func uncache(string) error { return nil }
+
+func wasCached(string) bool { return false }
