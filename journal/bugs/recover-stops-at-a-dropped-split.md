@@ -1,6 +1,6 @@
 # A recovery leaves out a part's log if its parent has dropped the split
 
-Status: open.
+Status: open. It is fixed for a part whose log has a baseline, as nearly all do that get their first write under 0.4.0.
 
 **How it shows.** The manual lists it as an exception. The only copy of some keys is from before they split from a range that still works. That range truncates its log before `recover --yes` begins to keep it.
 The part's own logs have all its writes, but the keys get the old copy's values. Their span is listed, and the copy is marked as a leftover.
@@ -15,13 +15,31 @@ The part's own logs have all its writes, but the keys get the old copy's values.
 | With any log the test passed, but `TestARecoveryReplaysNothingPastADroppedWrite` failed | That differs by one write among the dropped entries, of which nothing survives. So a rule that keeps the part's writes in one also keeps them in the other, over values that the keys no longer had |
 | In seeds 46 and 89 of `TestDisasters`, counters lost increments that had survived | Not traced. But a log names neither its span nor its generation, so that of an ancestor looks like that of a part, and its older writes would win |
 
-**Why it is open.** By the second row, a recovery must either drop those writes or build a state that the range never had, in which a transaction can leave a counter at 2 that went from 10 to 11. It drops them, and lists the span.
+**Why that could not work.** By the second row, a recovery with no more facts must either drop those writes or build a state that the range never had, in which a transaction can leave a counter at 2 that went from 10 to 11.
 More stored facts could tell the two apart. None of these was built:
 
 | Option | Why not |
 |---|---|
 | Keep the parent's entries until each part has all its copies | In the test the part has three, and loses them afterwards. Kept files can be of any age, so no bounded log reaches back to them all |
 | Begin each part's log with its records, and a digest of its data | Each split would wait for a scan of the range. And by the first row, that entry is truncated with the split |
-| Keep only plain puts and deletes from beyond the gap | Each key would have a value that it once had, so this is the one to try next. But every log must first store its range's generation, and the manual must allow later writes without earlier ones. Transactions would still be dropped |
+| Keep only plain puts and deletes from beyond the gap | We first wrote that each key would then have a value that it once had. But a log also has the puts that a lock or a session refused, and nothing beyond the gap says which |
 
-**Test.** `TestARecoveryReplaysAPartWhoseParentHasDroppedTheSplit` is expected to fail.
+**Fix.** Both objections to the second option were to its moment. So the digest is now taken at the part's first write, and nothing waits for it.
+The leader freezes a view of the range, proposes the write, hashes the view in the background, and then logs a *baseline*: the hash, and the range's records as they were.
+That entry follows the first write, so no truncation takes it and leaves the write.
+
+When a replay has no more entries, it hashes its data over the span of each later baseline. If they match, it has exactly the range's state, and goes on from there, transactions and deadlines included.
+The records have the generation, so an ancestor is never taken for a part. Merged and rebuilt ranges get baselines too.
+
+**Cost.** A new kind of entry, from cluster version 0.4.0 on. A leader reads each new range once, paced like its other scans, and storage keeps what is overwritten meanwhile.
+A range that has only ever been a transaction's participant has no session to show a write, and is read once by each leader that writes to it. A recovery reads all logs of the dead ranges that have no sound copy.
+The script `merge_offer_comes_twice` showed that the entry could make a range give up a merge, so a range that is about to merge logs none.
+
+**What is left.** A part without a baseline. For one that 0.3.0 first wrote to, no fix can exist: see the second row above.
+A leader also logs none if it loses the range before it has read it, if its disk is nearly full, if 64 of its ranges already wait, or if the range was born with 64 KiB of locks.
+Followers could hold a view too, and hash it once they lead. That was not built: each would need a timer to let go of it.
+
+**Tests.** `TestARecoveryReplaysAPartWhoseParentHasDroppedTheSplit`, `TestARecoveryReplaysNothingPastADroppedWrite`, and `TestAReplayFromBaselinesGivesWhatTheReplicasHad`, whose 20 seeds all fail without the fix.
+`TestARecoveryReplaysAPartWithoutABaseline` is expected to fail.
+
+A real node kept old files, split, took 500 MB into the parent, a put and an increment into the part, and then got a bad block there. `recover` used to lose both writes, and now keeps both. With a write in the gap it keeps neither, as before.

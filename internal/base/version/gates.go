@@ -88,6 +88,9 @@ const (
 	// ScriptsByName has a loaded script stored only under its name, and no longer also in the slot where 0.3.0 looks.
 	ScriptsByName = V0_4
 
+	// Baselines is statemachine.Baseline.
+	Baselines = V0_4
+
 	// SmallerCopies has leaders offer snapshots to a full voter, which takes those that free room.
 	SmallerCopies = V0_4
 )

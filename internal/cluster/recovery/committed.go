@@ -5,7 +5,11 @@ package recovery
 // that did commit may be gone, but any replica of the range may know where their terms began and ended.
 
 import (
+	"context"
+	"slices"
+
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
@@ -44,4 +48,29 @@ func (inv *inventory) addKnown(place plan.Place, id ranges.RangeID, committed []
 	if id != ranges.SystemRange && len(committed) > 0 {
 		inv.Logs = append(inv.Logs, plan.Log{Place: place, Range: id, Committed: committed})
 	}
+}
+
+// isDeadSplit reports whether e, which is to be applied to desc, is a split of 0.3.0 that a later leader has tried again.
+// A leader proposes none until it has applied all that earlier terms committed, and so would have named a later generation.
+func (b *builder) isDeadSplit(ctx context.Context, desc *ranges.Descriptor, e fetched) (bool, error) {
+	split, ok := e.command().(statemachine.Split)
+	if !ok || split.FirstID == ranges.FirstPartID(desc, e.at.Term, e.at.First, split.Keys) {
+		return false, nil // With today's IDs it leads to no other split's logs.
+	} else if plan.HasCommitted(plan.Position{Index: e.at.First, Term: e.at.Term}, b.logs[desc.ID]) {
+		return false, nil
+	}
+	for _, log := range b.logs[desc.ID] {
+		later := slices.DeleteFunc(log.Readable(), func(s plan.Segment) bool { return s.Term <= e.at.Term })
+		for other, err := range b.job.fetch(ctx, b.env, desc.ID, later) {
+			if api.CodeOf(err) == api.Unavailable && log.IsLive() {
+				break // A working range goes on truncating its log, and keeps the splits in a history.
+			} else if err != nil {
+				return false, err
+			}
+			if again, ok := other.command().(statemachine.Split); ok && again.Generation == split.Generation {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }

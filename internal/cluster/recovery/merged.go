@@ -21,16 +21,10 @@ const mergeWithin = 64
 
 // addMerges adds those copies for the ranges that have a log from their birth on, and no sound copy.
 func (r *run) addMerges(ctx context.Context, s *diagnosis, nodes []nodeInfo) error {
-	dead := slices.DeleteFunc(slices.Clone(s.Logs), func(l plan.Log) bool { return l.Range == ranges.SystemRange || s.working[l.Range] != nil })
-	orphans := map[ranges.RangeID]bool{}
+	dead, sound, orphans := s.deadLogs(), s.soundCopies(), map[ranges.RangeID]bool{}
 	for _, log := range dead {
-		if log.Base.Index == statemachine.BirthIndex {
+		if log.Base.Index == statemachine.BirthIndex && !sound[log.Range] {
 			orphans[log.Range] = true
-		}
-	}
-	for _, c := range s.Copies {
-		if len(c.Unreadable) == 0 {
-			delete(orphans, c.Desc.ID)
 		}
 	}
 	j, logs := &job{Survivors: membersOf(nodes)}, byRange(dead)

@@ -29,6 +29,7 @@ type job struct {
 	Stretches []plan.Stretch // One without a copy is to be empty.
 
 	Logs      []plan.Log // The outlines of all nodes' logs.
+	Baselines []baseline `json:",omitempty"` // The earliest first.
 	Survivors []membership.Member
 
 	Gate wire.Gate `json:",omitempty"` // That of the newest member list. A copy may have missed the start of a restore, or its end.
@@ -172,6 +173,11 @@ func (b *builder) replay(ctx context.Context, state *statemachine.State, span ra
 		if err != nil {
 			return err
 		}
+		if dead, err := b.isDeadSplit(ctx, state.Desc, e); err != nil {
+			return err
+		} else if dead {
+			break
+		}
 		if !mutant.On("replay-forgets-its-position") { // A Prepare's ticket has the index, and a Decide tests the term.
 			state.Applied, state.AppliedTerm = e.at.First, e.at.Term
 		}
@@ -184,7 +190,7 @@ func (b *builder) replay(ctx context.Context, state *statemachine.State, span ra
 			return nil
 		}
 	}
-	return b.finish(ctx, state, span)
+	return b.resume(ctx, state, span)
 }
 
 func (j *job) addressOf(place plan.Place) string {

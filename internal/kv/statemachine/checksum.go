@@ -16,18 +16,24 @@ func (s *State) Hasher(data engine.View) func() (uint64, error) {
 	shared.Term, shared.ShrankAt, shared.openings = 0, 0, openings{} // With that, all that equal replicas may differ in.
 	records := shared.Records()
 	return func() (uint64, error) {
-		hash := xxhash.New()
-		var head []byte
-		add := func(key, value []byte) bool {
-			head = codec.AppendCount(codec.AppendBytes(head[:0], key), len(value))
-			hash.Write(head)
-			hash.Write(value)
-			return true
-		}
-		for _, r := range records {
-			add(r.Name, r.Value)
-		}
-		err := errors.Join(data.Scan(add), data.Close())
-		return hash.Sum64(), err
+		sum, err := Hash(records, data.Scan)
+		return sum, errors.Join(err, data.Close())
 	}
+}
+
+// Hash hashes some records, and the pairs that scan visits.
+func Hash(records []engine.Record, scan func(visit func(key, value []byte) bool) error) (uint64, error) {
+	hash := xxhash.New()
+	var head []byte
+	add := func(key, value []byte) bool {
+		head = codec.AppendCount(codec.AppendBytes(head[:0], key), len(value))
+		hash.Write(head)
+		hash.Write(value)
+		return true
+	}
+	for _, r := range records {
+		add(r.Name, r.Value)
+	}
+	err := scan(add)
+	return hash.Sum64(), err
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// A Command is what an entry holds when it does not hold Writes: a Split, Measured, Checksum,
+// A Command is what an entry holds when it does not hold Writes: a Split, Measured, Checksum, Baseline,
 // Marker, Swept, Keep, Freeze, Renew, Merge or End, or a MoveStep inside one of Raft's changes of membership.
 type Command any
 
@@ -24,6 +24,7 @@ const (
 	kindChecksum
 	kindMoveStep
 	kindDecidedWrites // Conditional writes, of which some or all are decided.
+	kindBaseline      // It needs version.Baselines.
 )
 
 // The commands of expiry.
@@ -296,6 +297,8 @@ func Decode(data []byte) (Command, error) {
 		c = Measured{End: string(r.Bytes()), Bytes: r.Int(), Keys: r.Int(), Mark: readMark(r)}
 	case kindChecksum:
 		c = Checksum{Nonce: codec.Uint[uint64](r)}
+	case kindBaseline:
+		c = readBaseline(r)
 	case kindMoveStep:
 		c = MoveStep{Step: codec.Uint[ranges.Step](r), Desc: ranges.ReadDescriptor(r), Reason: string(r.Bytes())}
 	case kindMarker:

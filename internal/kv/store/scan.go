@@ -22,7 +22,8 @@ const (
 )
 
 func (s *Store) tickScans(now clock.Time) clock.Time {
-	return min(s.startScan(&s.scans, (*replica.Replica).Scan, now), s.startScan(&s.sweeps, (*replica.Replica).Sweep, now))
+	return min(s.startScan(&s.scans, (*replica.Replica).Scan, now), s.startScan(&s.sweeps, (*replica.Replica).Sweep, now),
+		s.startScan(&s.baselines, replica.HashBaseline, now))
 }
 
 // startScan starts the next scan of sc if it is due, and returns when to look again.

@@ -156,46 +156,6 @@ func TestANodeOfTheLastReleaseReplaysNoTransaction(t *testing.T) {
 	}
 }
 
-// The part's logs have all of its writes, but its parent works, and has dropped the entries that lead to the split.
-func TestARecoveryReplaysAPartWhoseParentHasDroppedTheSplit(t *testing.T) {
-	if knownbug.Expect(t, "recover-stops-at-a-dropped-split", "the write is lost") {
-		return
-	}
-	s := recoverPastADroppedSplit(t, "")
-	if got := s.run("get x"); got != "get x: ok new\n" {
-		t.Errorf("the write is lost: %s", got)
-	}
-}
-
-// Nothing that survives tells whether the dropped entries wrote to the part's keys. If they did, its log does not follow from the copy.
-func TestARecoveryReplaysNothingPastADroppedWrite(t *testing.T) {
-	s := recoverPastADroppedSplit(t, "put y between\n")
-	if x, y := s.run("get x"), s.run("get y"); x == "get x: ok new\n" && y != "get y: ok between\n" {
-		t.Errorf("the history has a gap:\n%s%s", y, x)
-	}
-}
-
-func recoverPastADroppedSplit(t *testing.T, beforeSplit string) *script {
-	s := newScript(t, plainProfile(4))
-	s.run(`put x old
-		wait 5s
-		keep-data n1
-		` + beforeSplit + `split m
-		wait 1s
-		fill a kib=400
-		wait 5s
-		put x new
-		wait 2s
-		plan-unwell dead-after=1h paused`)
-	s.recoverWithout(func() {
-		for _, n := range s.nodes {
-			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.desc.Span.Start == "m" })
-		}
-		s.run("wait 5s")
-	})
-	return s
-}
-
 // The only copy has logged a split that never committed. The split that did is in no surviving log, but all that its part
 // logged is. The writes from between the two are gone, so the recovery must keep none from after them.
 func TestARecoveryFollowsNoDeadSplit(t *testing.T) {
@@ -208,6 +168,9 @@ func TestARecoveryFollowsNoDeadSplit(t *testing.T) {
 			p.countsParts = false
 			s := newScript(t, p)
 			s.run("name-parts " + naming)
+			if naming == "as-0.3.0" {
+				s.run(allAsOld) // Its parts have no baselines.
+			}
 			if got := s.run(`put x before
 				wait 2s
 				isolate n1

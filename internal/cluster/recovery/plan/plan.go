@@ -27,6 +27,9 @@ type Place struct {
 	Part   int // Of a damaged log. See raftlog.Remains.
 }
 
+// IsLive reports whether a log in this place is a replica's own, and so changes unless that is fenced.
+func (p Place) IsLive() bool { return p.Dir == "" && p.Copied == 0 }
+
 // compare puts first the place that is cheaper and safer to read.
 func (p Place) compare(other Place) int {
 	return cmp.Or(cmp.Compare(p.Dir, other.Dir), cmp.Compare(p.Node, other.Node), cmp.Compare(p.Addr, other.Addr),

@@ -34,16 +34,24 @@ type Log struct {
 
 // Overruled reports whether one of a range's logs shows that an entry never committed. Terms only rise along those that did.
 // After an old disk has voted, two histories may have committed, and neither overrules the other.
-func Overruled(e Position, logs []Log) (overruled bool) {
+func Overruled(e Position, logs []Log) bool {
+	return anyCommitted(logs, func(c Position) bool {
+		return c.Index <= e.Index && c.Term > e.Term || c.Index >= e.Index && c.Term < e.Term
+	}) && !HasCommitted(e, logs)
+}
+
+// HasCommitted reports whether one of a range's logs shows that an entry did.
+func HasCommitted(e Position, logs []Log) bool {
+	return anyCommitted(logs, func(c Position) bool { return c.Term == e.Term && c.Index >= e.Index })
+}
+
+func anyCommitted(logs []Log, f func(Position) bool) bool {
 	for i := range logs {
-		for _, c := range logs[i].Committed {
-			if c.Term == e.Term && c.Index >= e.Index {
-				return false
-			}
-			overruled = overruled || c.Index <= e.Index && c.Term > e.Term || c.Index >= e.Index && c.Term < e.Term
+		if slices.ContainsFunc(logs[i].Committed, f) {
+			return true
 		}
 	}
-	return overruled
+	return false
 }
 
 func (l *Log) last() Position {
@@ -116,4 +124,18 @@ func Replay(desc *ranges.Descriptor, at Position, logs []Log) (segments []Segmen
 func (l *Log) End(count ranges.Index) []Segment {
 	from := l.last().Index - min(count, l.last().Index-l.Base.Index)
 	return Replay(&ranges.Descriptor{ID: l.Range}, Position{from, l.termAt(from)}, []Log{*l})
+}
+
+// Readable returns all the entries of l that can be read.
+func (l *Log) Readable() (segments []Segment) {
+	first, lost := l.Base.Index+1, l.Unreadable
+	for _, end := range l.Ends {
+		for ; len(lost) > 0 && lost[0] <= end.Index; lost = lost[1:] {
+			segments = append(segments, Segment{l.Place, end.Term, first, lost[0] - 1})
+			first = lost[0] + 1
+		}
+		segments = append(segments, Segment{l.Place, end.Term, first, end.Index})
+		first = end.Index + 1
+	}
+	return slices.DeleteFunc(segments, func(s Segment) bool { return s.First > s.Last })
 }

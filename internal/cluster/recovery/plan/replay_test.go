@@ -1,6 +1,11 @@
 package plan
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
 
 func TestAnEntryIsOverruledOnlyByProof(t *testing.T) {
 	entry := Position{Index: 10, Term: 3}
@@ -19,5 +24,13 @@ func TestAnEntryIsOverruledOnlyByProof(t *testing.T) {
 		if got := Overruled(entry, []Log{{Committed: c.committed}}); got != c.want {
 			t.Errorf("%s: overruled is %v", name, got)
 		}
+	}
+}
+
+func TestReadableLeavesOutJustTheLostEntries(t *testing.T) {
+	log := Log{Base: Position{4, 1}, Ends: []Position{{8, 2}, {9, 3}, {12, 5}}, Unreadable: []ranges.Index{5, 7, 9, 12}}
+	want := []Segment{{Term: 2, First: 6, Last: 6}, {Term: 2, First: 8, Last: 8}, {Term: 5, First: 10, Last: 11}}
+	if got := log.Readable(); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -35,6 +35,9 @@ func (m *Merger) Begin(leftStart string, today clock.Date) error {
 	return nil
 }
 
+// Asks reports whether the range waits to hear from its left neighbour. m may be nil.
+func (m *Merger) Asks() bool { return m != nil && (m.right.calling || m.right.heard != nil) }
+
 func (m *Merger) call(key string, o offer) {
 	o.right, o.recovered, o.weight = m.Desc(), m.Settings.Recovered, m.weight()
 	m.right.calling = true

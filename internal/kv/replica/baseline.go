@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// mostBaselines bounds those of a node that wait to be hashed, since each keeps storage from dropping what is overwritten.
+const mostBaselines = 64
+
+// A baseline is a leader's way to a statemachine.Baseline. No write waits for it.
+type baseline struct {
+	passed  bool // The term has had a write.
+	records []engine.Record
+	data    engine.View // Set while it waits to be hashed.
+}
+
+// begin must precede each batch of writes.
+func (b *baseline) begin(r *Replica) {
+	if b.passed {
+		return
+	}
+	b.passed = true
+	hasParent := r.Range() != ranges.SystemRange && r.Range() != ranges.FirstRange
+	if !hasParent || r.Settings.ClusterVersion < version.Baselines || r.Settings.DiskTight || r.env.baselines.Load() >= mostBaselines {
+		return
+	}
+	b.records = r.State.BaselineRecords()
+	if b.records != nil {
+		b.data = r.env.Engine.CachedView(r.State.Home.Space, r.State.Desc.Span)
+		r.env.baselines.Add(1)
+		r.env.WantBaseline(r)
+	}
+}
+
+// take returns the data, which the caller must close.
+func (b *baseline) take(env *Env) ([]engine.Record, engine.View) {
+	records, data := b.records, b.data
+	b.records, b.data = nil, nil
+	env.baselines.Add(-1)
+	return records, data
+}
+
+func (b *baseline) giveUp(env *Env) {
+	if b.data != nil {
+		_, data := b.take(env)
+		env.Read(data.Close, func() {})
+	}
+}
+
+// HashBaseline is Replica.Scan for WantBaseline.
+func HashBaseline(r *Replica) (work func() error, done func(), wanted bool) {
+	if r.lead == nil || r.lead.baseline.data == nil {
+		return nil, nil, false
+	}
+	records, data := r.lead.baseline.take(r.env)
+	c := statemachine.Baseline{Records: records}
+	work = func() (err error) {
+		c.Sum, err = statemachine.Hash(records, data.Scan)
+		return errors.Join(err, data.Close())
+	}
+	done = func() {
+		// A merge needs a quiet log, and its entry has all the keys.
+		if r.mayPropose() == nil && !r.lead.merger.Asks() && !(*mergeHost)(r).holds() {
+			r.propose(c.Encode())
+		}
+	}
+	return work, done, true
+}
