@@ -437,6 +437,7 @@ Written by `go run ./tools/journal`.
 - [A late manifest destroys the next backup in that place](bugs/late-manifest.md)
 - [A node that is late gets each write many times](bugs/late-node-gets-each-write-many-times.md)
 - [With one node dead and one late, a light client is refused as overload](bugs/late-peer-taken-for-overload.md)
+- [A late successor cost an evicted leader's range an election](bugs/late-successor-costs-an-election.md)
 - [A leader that stepped down for a better majority won again at once](bugs/leader-of-a-stalled-majority-wins-again.md)
 - [A leader that could reach no spare node tried the same repair for ever](bugs/leader-reaches-no-target.md)
 - [A leader that could not apply its entries gave out a stamp that was too old, and a write ended as unknown](bugs/leader-that-cannot-apply-tells-an-old-clock.md)
@@ -616,6 +617,7 @@ Written by `go run ./tools/journal`.
 - [A second missed split of one range lost the last good copy of its part](bugs/second-leftover-has-no-tail.md)
 - [A second `restore` deletes the record of the first](bugs/second-restore-deletes-the-record.md)
 - [During an upgrade, only a replica's first offer of a snapshot waited for a comparison](bugs/second-snapshot-does-not-wait.md)
+- [An old disk was not judged if its node had been trusted before](bugs/second-trust-is-not-judged.md)
 - [Leaders that change very often make a sound voter missing](bugs/short-leaders-blame-a-voter.md)
 - [Leaders that keep changing hide a voter that does not keep up](bugs/short-leaders-hide-a-voter.md)
 - [A node that lacks its last acknowledged entry panics at every start](bugs/short-log-panics.md)
