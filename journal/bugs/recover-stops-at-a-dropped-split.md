@@ -34,6 +34,7 @@ The records have the generation, so an ancestor is never taken for a part. Merge
 **Cost.** A new kind of entry, from cluster version 0.4.0 on. A leader reads each new range once, paced like its other scans, and storage keeps what is overwritten meanwhile.
 A range that has only ever been a transaction's participant has no session to show a write, and is read once by each leader that writes to it. A recovery reads all logs of the dead ranges that have no sound copy.
 The script `merge_offer_comes_twice` showed that the entry could make a range give up a merge, so a range that is about to merge logs none.
+It also hid two kept bugs. `txn_renews_behind_a_lock` now lets it pass first. The saturated growth caught its bug in only two draws of four, and now runs three.
 
 **What is left.** A part without a baseline. For one that 0.3.0 first wrote to, no fix can exist: see the second row above.
 A leader also logs none if it loses the range before it has read it, if its disk is nearly full, if 64 of its ranges already wait, or if the range was born with 64 KiB of locks.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -35,15 +36,24 @@ func (l *openLoad) chargeMiss(req *wire.Request) {
 }
 
 // The old nodes are near their limit, and the two weakest are past it. If those lose all their leaders, the next weakest is
-// far behind, and so on. The idle new nodes, whose caches are cold, then do the same.
+// far behind, and so on. The idle new nodes, whose caches are cold, then do the same. That would show in about half of all draws.
 func TestVerdictsDoNotCascadeInASaturatedGrowth(t *testing.T) {
+	for i := range uint64(3) {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			growSaturated(t, *scriptDraw+i)
+		})
+	}
+}
+
+func growSaturated(t *testing.T, draw uint64) {
 	speeds := []float64{1, 1.4, 0.7, 0.7, 0.95, 1.4}
 	p := plainProfile(len(speeds))
 	p.log = raftlog.Options{SegmentBytes: 256 << 10, RetentionBytes: 4 << 20, LimitBytes: 16 << 20, CacheBytes: 1 << 20}
 	p.leastCredit = 1 << 20 / costScale
-	c := newCluster(newDice(*scriptDraw), p, nil)
+	c := newCluster(newDice(draw), p, nil)
 	l := &openLoad{c: c, ranges: rangesPerNode * p.nodes, busy: 0.8, capacity: 6.15 / requestWork().Seconds()}
-	result := c.result(*scriptDraw, func() {
+	result := c.result(draw, func() {
 		l.setUp()
 		for i, n := range c.nodes {
 			n.speed = speeds[i]
