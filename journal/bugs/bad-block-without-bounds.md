@@ -26,7 +26,7 @@ and in one run on a shared machine writes and reads had half their rate. Half of
 - A block of an old table that goes bad before the scrub has come to it, or while the scrub is off or lacks room. No fix is possible then. The index has `r08` between `r07/099` and `r08/000`,
   and would have the same if the bad block had begun with `r08!`, a key of the range that ends at `r08/000`.
 - A bound that shares its first 123 bytes with the bad block's first or last key, but is not that first key, and differs from it over 64 bytes away from where the keys around it differ.
-  A later split can put a bound anywhere, so only whole keys would always tell. To end blocks at the ranges' bounds would not help, for the same reason.
+  A later split can put a bound anywhere, so only whole keys would always tell: whatever answers for every bound gives away the key, by bisection. To end blocks at the ranges' bounds would not help, for the same reason.
   A parity of each table's first and last keys would, at the price of two whole keys in memory for each open table and each bad block that it can stand. It was not built.
 
 In both cases `recover` reports the gap between the two blocks as unreadable. A key that another table has in that gap is lost, since the bad block may have overwritten it.

@@ -16,3 +16,12 @@ A Prepare could carry all of its transaction's keys. But A's survivor may have b
 
 **Why the named writes are dropped, and not kept.** Z holds an intent, and A's survivor has no Decide. In one history A's lost majority committed it. In another, A's own condition failed, and the client was told that nothing had applied. Z and the survivor are the same in both. To commit would apply a write that was refused, and to keep the lock would leave a working range's key down for ever. So the recovery aborts, and names the key.
 A third range's log may show that its own intent of the same attempt was committed. That still does not settle Z's, which may come from a duplicate Prepare, and would then apply twice.
+
+**Random disasters now check it.** They had no transactions, so only scripts could catch these faults. `TestDisastersAmidTransactions` requires that each confirmed write be kept, listed or named, and kept if its ranges lost nothing.
+With transactions merely added to the storm, 100 seeds tore one write in a working range. So these runs have more splits, let the planner spread the ranges, and end the storm first. Then they hold up resolutions, and destroy the majority of a home. 100 seeds tore 96.
+
+| Bug put back | Seeds that caught it |
+|---|---|
+| `recovery-forgets-its-notes` | 4 of 100 |
+| `recovery-names-no-torn-write` | 2 of the first 4 |
+| `replay-forgets-its-position` | 3 of the first 4 |

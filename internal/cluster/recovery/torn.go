@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
@@ -31,7 +32,7 @@ func tornBy(dead ranges.Spans, table *intent.Table) (notes []string) {
 				keys = append(keys, string(l.Key))
 			}
 		}
-		if keys != nil && dead.Contains(in.Attempt.Start) {
+		if keys != nil && dead.Contains(in.Attempt.Start) && !mutant.On("recovery-names-no-torn-write") {
 			notes = append(notes, fmt.Sprintf(tornPrefix+"that %v coordinated may be torn: its writes to %q may be dropped, and others kept", in.Attempt.Home, keys))
 		}
 	}

@@ -26,9 +26,13 @@ func RunDisaster(seed uint64, trace io.Writer) Result {
 	for range d.IntN(4) {
 		p.adminOps = append(p.adminOps, adminOp{"split", requestSplit})
 	}
+	amidPairs := seed%FirstSeedOfFive >= FirstSeedOfPairs
+	if amidPairs { // Some ranges must outlive others.
+		p.planning, p.keys, p.adminOps = true, max(p.keys, 8), append(p.adminOps, slices.Repeat([]adminOp{{"split", requestSplit}}, 4)...)
+	}
 	p.addMerges()
 	c := newCluster(d, p, trace)
-	c.disaster = &disaster{c: c, interruptions: sometimes(d, 0.6, 1, 2, 4), misjudges: d.chance(0.3)}
+	c.disaster = &disaster{c: c, interruptions: sometimes(d, 0.6, 1, 2, 4), misjudges: d.chance(0.3), amidPairs: amidPairs}
 	return c.result(seed, c.disaster.play)
 }
 
@@ -43,6 +47,7 @@ type disaster struct {
 	disturbed     bool   // A survivor has crashed or been held up since the disaster.
 	interrupt     func() // Ends the recovery that is running, as Ctrl-C does.
 	fenced        bool
+	amidPairs     bool
 }
 
 func (d *disaster) play() {
@@ -58,6 +63,7 @@ func (d *disaster) play() {
 	c.noisy = true
 	c.runFor(c.between(2*time.Second, 15*time.Second))
 	d.strike(enemy)
+	c.net.intercept = nil
 
 	report := d.recoverUntilDone()
 	c.net.intercept = nil
@@ -94,7 +100,12 @@ func (d *disaster) strike(enemy *nemesis) {
 	if c.profile.merging {
 		want = oneOf(c.dice, want, "frozen", "merged")
 	}
-	if want != "" {
+	if d.amidPairs {
+		c.noisy = false
+		enemy.healUntil(forever) // Few transactions commit in a storm.
+		c.runFor(5 * time.Second)
+		victims = d.leaveUnresolved()
+	} else if want != "" {
 		c.watch = func(m moment) {
 			enemy.ambush(m)
 			if m.name == want && victims == nil {
@@ -165,7 +176,8 @@ func (n *node) keep(dir string, data archive) {
 // recoverUntilDone runs the command on any survivor, again and again. With no interruption left, it must succeed soon.
 func (d *disaster) recoverUntilDone() (report api.Recovery) {
 	c := d.c
-	for undisturbed := 0; ; {
+	cutsRecord := d.amidPairs && c.chance(0.5)
+	for undisturbed := 0; ; cutsRecord = false {
 		c.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(c.stayingNodes(), func(n *node) bool { return !n.running() }) })
 		p, left := pick(c.dice, c.stayingNodes()).process, d.interruptions
 		ctx, cancel := context.WithCancel(context.Background())
@@ -176,9 +188,13 @@ func (d *disaster) recoverUntilDone() (report api.Recovery) {
 			over   bool
 		}
 		c.tracef("RECOVER on %v", p.id)
+		var env recovery.Env = survivor{p}
+		if cutsRecord {
+			env = unrecorded{survivor{p}}
+		}
 		p.spawn(func() {
 			req := api.RecoverRequest{Lost: d.lost, AllowEmpty: true, Yes: true}
-			outcome.report, outcome.err = recovery.Run(ctx, survivor{p}, p.id.String(), req, time.Time{})
+			outcome.report, outcome.err = recovery.Run(ctx, env, p.id.String(), req, time.Time{})
 			outcome.over = true
 		})
 		if !c.runUntil(10*time.Minute, func() bool { return outcome.over || p.dead }) {
@@ -189,7 +205,7 @@ func (d *disaster) recoverUntilDone() (report api.Recovery) {
 		}
 		c.tracef("RECOVER ends with %v", outcome.err)
 		c.count("recovery-repeated")
-		if left == d.interruptions {
+		if left == d.interruptions && !cutsRecord {
 			undisturbed++
 		}
 		if undisturbed > 2 {

@@ -12,7 +12,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/recovery"
 	"github.com/drover-kv/drover/internal/testing/knownbug"
@@ -46,16 +45,6 @@ func (s *script) loseUserData(a args) {
 		}
 	}
 	s.runFor(5 * time.Second)
-}
-
-// unrecorded is a survivor whose command is interrupted once all is rebuilt.
-type unrecorded struct{ survivor }
-
-func (s unrecorded) Record(ctx context.Context, end coordinator.RecoveryEnd) error {
-	if end.Record.Number != 0 {
-		return context.Canceled
-	}
-	return s.survivor.Record(ctx, end)
 }
 
 // interruptRecovery runs one that ends "before" or "after" it rebuilds. The nodes must have been killed.

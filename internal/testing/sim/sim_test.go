@@ -56,6 +56,13 @@ var rareDisasters = []string{
 	"recovery-interrupted-at-bar", "recovery-interrupted-at-fence", "recovery-interrupted-at-rebuild", "recovery-interrupted-at-entries",
 }
 
+// TestDisastersAmidTransactions runs a sixteenth as many, from FirstSeedOfPairs on.
+func TestDisastersAmidTransactions(t *testing.T) {
+	defer func(all, first uint64) { *seeds, *firstSeed = all, first }(*seeds, *firstSeed)
+	*seeds, *firstSeed = max(*seeds/16, 1), *firstSeed+FirstSeedOfPairs
+	runSeeds(t, RunDisaster, []string{"torn-write-named"})
+}
+
 // TestLaggingVoters runs a quarter as many of each of four kinds, from FirstLaggingSeed on.
 func TestLaggingVoters(t *testing.T) {
 	defer func(all, first uint64) { *seeds, *firstSeed = all, first }(*seeds, *firstSeed)

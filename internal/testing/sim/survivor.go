@@ -231,3 +231,13 @@ func (s survivor) Report(number ranges.Recovery) (api.Recovery, error) {
 func (s survivor) Enrol(context.Context, *membership.List) error {
 	return errors.New("a simulated node never waits to join")
 }
+
+// unrecorded is a survivor whose command is interrupted once all is rebuilt.
+type unrecorded struct{ survivor }
+
+func (s unrecorded) Record(ctx context.Context, end coordinator.RecoveryEnd) error {
+	if end.Record.Number != 0 {
+		return context.Canceled
+	}
+	return s.survivor.Record(ctx, end)
+}

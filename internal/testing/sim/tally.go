@@ -22,6 +22,7 @@ import (
 type tally struct {
 	c        *cluster
 	counters []*counter
+	pairs    []*pair
 	stopped  bool
 
 	judgedAt time.Duration         // When noteWhatSurvives looked.
@@ -105,6 +106,7 @@ func (t *tally) noteWhatSurvives() {
 		since := r.latest().Generation
 		t.working[r] = c.hasMajority(r, since) && !(c.lacksSoundEntry(r) && c.waitsInDoubt(wire.Put, r, since))
 	}
+	t.markPairs(remnants, logs)
 	for _, n := range t.counters {
 		t.mark(n, remnants, logs)
 		n.splitOff = map[*operation]*rangeLedger{}
@@ -222,17 +224,24 @@ func (t *tally) check(report api.Recovery) {
 	for _, span := range slices.Concat(report.Interrupted, report.Spans) {
 		listed = append(listed, span.KeySpan)
 	}
-	open := len(t.counters)
-	for _, n := range t.counters {
-		began := c.now
-		c.newClient().do(wire.Request{Op: wire.Get, Key: n.key}, 4*answerWithin, func(resp wire.Response) {
+	open, began := 0, c.now
+	read := func(key []byte, judge func(value string, warned bool)) {
+		open++
+		c.newClient().do(wire.Request{Op: wire.Get, Key: key}, 4*answerWithin, func(resp wire.Response) {
 			open--
 			if !resp.Code.Final() {
-				c.violated(Recovers, "a read of %q ends as %s after the recovery", n.key, codeNames[resp.Code])
+				c.violated(Recovers, "a read of %q ends as %s after the recovery", key, codeNames[resp.Code])
 			}
-			warned := slices.ContainsFunc(listed, func(s api.KeySpan) bool { return s.Span().Contains(n.key) })
-			t.judge(n, string(resp.Value), began, warned)
+			judge(string(resp.Value), slices.ContainsFunc(listed, func(s api.KeySpan) bool { return s.Span().Contains(key) }))
 		})
+	}
+	for _, n := range t.counters {
+		read(n.key, func(value string, warned bool) { t.judge(n, value, began, warned) })
+	}
+	for _, p := range t.pairs {
+		for _, key := range p.keys {
+			read(key, func(value string, warned bool) { p.judge(c, key, value, report, warned) })
+		}
 	}
 	c.runUntil(forever/2, func() bool { return open == 0 })
 }
