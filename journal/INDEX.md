@@ -449,6 +449,7 @@ Written by `go run ./tools/journal`.
 - [Nodes that had been deep in their reserves refused writes for good](bugs/loan-keeps-a-disk-full.md)
 - [A log that relocates to make room fills the disk](bugs/log-copies-fill-the-disk.md)
 - [The scrub of the Raft log checks memory, and not the disk](bugs/log-scrub-reads-memory.md)
+- [The log's spare file took a full disk's last room](bugs/log-spare-takes-the-last-room.md)
 - [A copy from when a node was alone votes for a replica that it has never heard of](bugs/lone-copy-votes-for-a-stranger.md)
 - [A cluster's only node had its token, and yet waited for `drover trust`](bugs/lone-node-waits-after-a-backup.md)
 - [A range with one replica waits for the operator if it loses an unflushed entry](bugs/lone-replica-loses-an-entry.md)

@@ -21,6 +21,10 @@ A recovery already read several histories of one range, so no format has changed
 **What is left.** A segment can hold nothing but histories, and the log takes at most a quarter of the free space for copies. So with segments of 16 MiB it needs up to about 90 MiB free, and more if one range's history is over about 700 MiB.
 To copy with less could use up the log's last room, and a node whose log cannot be written must stop. Histories in files of their own would not hold the log. That has not been tried.
 
+**A second attempt, which was not kept.** The log's spare file has its room already. So the copies could use that too, if all that held the oldest segment then fitted, since that segment becomes the next spare.
+In a test of the log alone, a copy room of an eighth of a segment was then enough. But in the format with sectors, `TestAScarceLogGrowsByNoMoreThanItsCopyRoom` failed: the log grew by 76 KiB. That was not traced.
+Nor did the simulator's test pass, where frames of 4 MiB make a segment far longer than the spare. And a log that has just restarted has no spare.
+
 **Test.** `TestALogGivesUpItsRetentionAlthoughARecoveryHasNotEnded` and `TestALogGivesUpItsRetentionBesideALargeHistory`. `TestALogGivesUpItsRetentionWithoutRoomToCopyAHistory` is expected to fail.
 
 A tester of the fix filled a disk beside many ranges that lag, and found that [the copies could take its last room](log-copies-fill-the-disk.md).

@@ -274,7 +274,7 @@ func (l *Log) SetScarce(scarce bool) {
 }
 
 // SetCopyRoom says by how much a scarce log may grow as it relocates in order to free segments. An entry is on
-// the disk twice until its old segment has gone. At first it is zero.
+// the disk twice until its old segment has gone. Nor is a larger spare made. At first it is zero.
 func (l *Log) SetCopyRoom(bytes int64) { l.copyRoom = bytes }
 
 // RetainedBytes returns how much of its retention the log holds.

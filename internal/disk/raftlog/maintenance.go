@@ -29,6 +29,10 @@ func (l *Log) spareBytes() int64 {
 	return l.worthItsParity(min(l.maxSegmentBytes(), max(2*l.liveBytes(), l.opts.SegmentBytes/smallestShare)))
 }
 
+// hasRoomForSpare reports whether a new spare may be filled. One that does not fit would
+// take the disk's last byte before it failed, and so fail the log's own writes, which can do without it.
+func (l *Log) hasRoomForSpare() bool { return !l.scarce || l.spareBytes() <= l.copyRoom }
+
 // worthItsParity raises a new segment's capacity so that at most a fifth of its file is parity.
 func (l *Log) worthItsParity(capacity int64) int64 {
 	if !l.lastFile.stamped() {
@@ -56,7 +60,7 @@ type Maintenance struct {
 // Maintenance returns work to be done and then passed to FinishMaintenance. It returns nil
 // if there is none, or if the last Maintenance is not finished.
 func (l *Log) Maintenance() *Maintenance {
-	wantSpare := len(l.spares) == 0 && l.Synced() >= l.fillAfter
+	wantSpare := len(l.spares) == 0 && l.Synced() >= l.fillAfter && l.hasRoomForSpare()
 	if l.maintenance != nil || (len(l.unused) == 0 && !wantSpare) {
 		return nil
 	}
