@@ -9,7 +9,7 @@ Its successor had applied the rest, and with them had forgotten sessions that we
 
 **Cost.** If that entry is lost, the stamp is ahead of the next leader's clock, and its session is kept for longer or its write is refused. No stamp can make a write apply twice. No format changes.
 
-**What it leaves.** A stamp is still that old if none of the waiting entries has committed yet. That is part of [an open bug](refused-write-ends-unknown.md).
+**What it leaves.** A stamp was still that old if [none of the waiting entries had committed yet](leader-that-cannot-commit-tells-an-old-clock.md).
 
 **Test.** `TestALeaderThatCannotApplyDoesNotTellAnOldClock`. The seed passes at its commit with the fix.
 

@@ -26,8 +26,8 @@ Once, `disk-stall-two` of `tools/check` (seed 1515) saw one Redis write of 25 en
 That does not help a write that has already been sent.
 
 **An old stamp.** While memory is short, a write in doubt also ends as unknown if it got its stamp from a leader whose entries had waited for over 6 s, and commit afterwards. [That is mended once they have committed](leader-that-cannot-apply-tells-an-old-clock.md).
-A later stamp before then was not tried: it would be too far ahead if those entries were lost.
-`TestALeaderThatCannotCommitDoesNotTellAnOldClock` shows it, and is expected to fail.
+[Before then too](leader-that-cannot-commit-tells-an-old-clock.md), unless they advance the clock by over a minute, as in a range that was idle. A later stamp would be too far ahead if those entries were lost.
+`TestALongIdleLeaderThatCannotCommitDoesNotTellAnOldClock` shows it, and is expected to fail.
 
 **A late first heartbeat.** In seed 91053976 at `5e5ccad4`, a leader was paused for 15 s before it had heard one peer. The first heartbeat that it then read of that peer was 15 s old, and each of the 75 behind it looked like a stop of its own clock.
 It added that time to the age of a new write without a stamp. Memory was short, so the write was refused as forgotten, and since one answer had been lost it ended as unknown. A write with a stamp has no age, and is not affected.

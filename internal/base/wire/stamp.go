@@ -15,6 +15,9 @@ const (
 	// was read, and a write may join a chain for as long as the head is retried.
 	MaxStampLead = stampsLast + RetryWindow + 5*time.Second
 
+	// MaxToldLead is how far the answer to AskClock may be ahead of the range's clock. It serves only one write, and so has that much of MaxStampLead to spare.
+	MaxToldLead = stampsLast
+
 	// MaxStamp keeps a stamp from overflowing, and apart from any age that has.
 	MaxStamp = MaxTTL
 )

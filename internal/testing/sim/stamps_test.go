@@ -243,15 +243,37 @@ func TestALeaderThatCannotApplyDoesNotTellAnOldClock(t *testing.T) {
 
 // The same, but the clock is told before any of those entries has committed. The write comes within a second.
 func TestALeaderThatCannotCommitDoesNotTellAnOldClock(t *testing.T) {
+	askClockBeforeCommit(t, "2s", "9s")
+}
+
+// The first of the entries that wait makes the clock leap by more than wire.MaxToldLead. The range has
+// no sessions by then, so memory is not short, and they must wait for longer than the usual retention.
+func TestALongIdleLeaderThatCannotCommitDoesNotTellAnOldClock(t *testing.T) {
 	if knownbug.Expect(t, "refused-write-ends-unknown", `a write with the stamp [1-9]\S* ends as forgotten`) {
 		return
 	}
+	askClockBeforeCommit(t, "5m", "2m")
+}
+
+func askClockBeforeCommit(t *testing.T, idle, stuck string) {
 	s := newStampedScript(t)
-	s.run("put a one\nstall n3\nwait 2s\ndrop from=n1 type=App\nput a two & quietly\nwait 9s\nput b one & quietly\nwait 100ms")
+	s.run("put a one\nstall n3\nwait " + idle + "\ndrop from=n1 type=App\nput a two & quietly\nwait " + stuck + "\nput b one & quietly\nwait 100ms")
 	write := wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("b"), Deadline: clock.Never}
 	write.ID, write.Stamp = wire.WriteID{Session: 1, Seq: 1}, s.answerSoon(1, wire.AskClock(write.Range, write.Key)).Clock
 	s.run("heal\nwait 500ms")
 	if got := s.answerSoon(1, write); write.Stamp == 0 || got.Code != wire.OK {
+		t.Errorf("a write with the stamp %v ends as %s", write.Stamp, codeNames[got.Code])
+	}
+}
+
+// The entries that wait are lost, and the next leader has restarted, so its clock lacks all the idle time.
+func TestTheClockOfLostEntriesIsNotTooFarAhead(t *testing.T) {
+	s := newStampedScript(t)
+	s.run("put a one\nwait 5m\ndrop from=n1 type=App\nput a two & quietly\nwait 100ms")
+	write := wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("b"), Deadline: clock.Never}
+	write.ID, write.Stamp = wire.WriteID{Session: 1, Seq: 1}, s.answerSoon(1, wire.AskClock(write.Range, write.Key)).Clock
+	s.run("kill\nstart n2 n3\nlead r2 n2\nwait 1s")
+	if got := s.answerSoon(2, write); write.Stamp < wire.MaxToldLead || got.Code != wire.OK {
 		t.Errorf("a write with the stamp %v ends as %s", write.Stamp, codeNames[got.Code])
 	}
 }

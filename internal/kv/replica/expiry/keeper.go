@@ -143,9 +143,11 @@ func (k *Keeper) HoldsReads() bool { return k.State.Clock() < k.wantedClock }
 // Stamp returns the answer to wire.AskClock. Only a session that is used from now on can get that stamp refused, and no sooner
 // than its retention later. The leader's estimate would do too, but could be hours ahead of the next leader's clock.
 func (k *Keeper) Stamp() time.Duration {
-	used := k.State.LastUse()
+	used, proposed := k.State.LastUse(), k.origin.Estimate(k.clock.clockedAt)
 	if k.State.Applied < k.Commit { // Others may have applied those entries, and forgotten the sessions that they used.
-		used = max(used, k.origin.Estimate(k.clock.clockedAt))
+		used = max(used, proposed)
+	} else if k.State.Applied < k.Last { // So may these, before the write arrives. But they may also be lost.
+		used = max(used, min(proposed, k.State.Clock()+wire.MaxToldLead))
 	}
 	return min(used, k.Estimate()) + time.Millisecond
 }
