@@ -9,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/fitness"
+	"github.com/drover-kv/drover/internal/kv/replica/logonly"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
@@ -76,6 +77,9 @@ func (r *Replica) driveFollowers() {
 		f := &l.Followers[i]
 		if f.Skipped && f.Peer.Answers() {
 			(*spender)(r).resume(f)
+		}
+		if logonly.ShouldSkip(&l.health, f, r.Commit < l.Last || l.lacksCredit) {
+			r.inviteOverBacklog(f.ID, f.Peer.Node)
 		}
 		timeout := view.NoticeAfter
 		switch {

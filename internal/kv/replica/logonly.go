@@ -26,9 +26,27 @@ func OpenLogOnly(env *Env, outline *statemachine.State) *Replica {
 // inviteLogOnly asks the receiver of a snapshot to vote and acknowledge meanwhile, if the range needs it to.
 func (r *Replica) inviteLogOnly(to ranges.ReplicaID) {
 	if r.Settings.ClusterVersion >= version.LogOnlyVoter && r.sender().Needs(to) {
-		r.sendTo(to, r.copies.Invitation(&r.Own, r.sender().SeedsAllVoters()))
+		r.sendTo(to, r.invitation())
 		r.reassure(to) // No other probe goes to a voter while its snapshot is on the way.
 	}
+}
+
+// inviteOverBacklog asks a follower to skip the entries that it is being sent, if it may, and could then
+// commit all that waits. It asks for its snapshot once it has skipped.
+func (r *Replica) inviteOverBacklog(to ranges.ReplicaID, node ranges.NodeID) {
+	l := r.lead
+	(*raftStorage)(r).recall(node, new(raftlog.Recall), func() {
+		if r.lead != l || r.Settings.ClusterVersion < version.LogOnlyVoter {
+			return
+		}
+		if m := r.invitation(); logonly.AllowsSkip(&m) && logonly.Counts(&r.Own, r.Log.Last()) == r.Log.Last() {
+			r.sendTo(to, m)
+		}
+	})
+}
+
+func (r *Replica) invitation() wire.Message {
+	return r.copies.Invitation(&r.Own, r.sender().SeedsAllVoters())
 }
 
 // heardLogOnly takes a leader's acknowledgement from such a voter. Raft sees it once the leader's own log is synced.

@@ -33,7 +33,8 @@ type link struct {
 	cuts           int           // How many faults are cutting it.
 	tail, bulkTail time.Duration // When the last message on each connection arrives.
 
-	heldUntil time.Duration // Only heartbeats pass before this.
+	heldUntil  time.Duration // Only heartbeats pass before this.
+	bulkPerKiB time.Duration // How long the connection for bulk takes to carry that much.
 }
 
 func (n *network) connected(a, b ranges.NodeID) bool {
@@ -110,6 +111,9 @@ func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 		tail, latency = &l.bulkTail, 2*latency
 	}
 	*tail = max(*tail, c.now+c.around(latency))
+	if m.Bulk {
+		*tail += l.bulkPerKiB * time.Duration(len(encoded)) >> 10
+	}
 	if at, ever := n.heldUp(from, to, m, *tail); ever {
 		c.after(at-c.now, deliver)
 	}

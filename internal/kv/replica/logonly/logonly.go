@@ -91,6 +91,9 @@ func (c Copies) Invitation(o *view.Own, allAwait bool) wire.Message {
 	return m
 }
 
+// AllowsSkip reports whether an Invitation lets its voter skip, and not only go on with the log that it has.
+func AllowsSkip(m *wire.Message) bool { return m.Extra.Hold == m.Extra.Commit }
+
 // Accept returns the state on which to open a voter that m invites, and whether its log must skip to that. log is
 // that voter's, or nil. The state has no data, and no home. It is nil if the voter has to go on waiting.
 func Accept(m *wire.Message, log Log) (state *statemachine.State, skips bool) {
@@ -98,7 +101,7 @@ func Accept(m *wire.Message, log Log) (state *statemachine.State, skips bool) {
 	if e.Commit == 0 || e.CommitTerm == 0 || e.Term < e.CommitTerm {
 		return nil, false
 	}
-	skips = e.Hold == e.Commit
+	skips = AllowsSkip(m)
 	if log != nil {
 		term, _ := log.Term(e.Commit)
 		skips = skips && term != e.CommitTerm && log.Truncated() < e.Commit

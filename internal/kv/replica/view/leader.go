@@ -54,6 +54,10 @@ type Follower struct {
 	Skipped, SkippedBulk, Queued bool
 	SkippedAfter                 ranges.Index
 	BulkThrough                  ranges.Index // The last entry that was sent to it as bulk.
+
+	// While writes wait for it to take a backlog: its Match when the present lap began, and when that ends. See logonly.ShouldSkip.
+	LapFrom ranges.Index
+	LapEnds clock.Time
 }
 
 // Follower returns nil for the leader itself, and for a replica that is no member.

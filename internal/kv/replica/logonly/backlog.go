@@ -1,0 +1,67 @@
+package logonly
+
+import (
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica/fitness"
+	"github.com/drover-kv/drover/internal/kv/replica/view"
+)
+
+// This file says when a voter should skip although the leader still has the entries that it lacks. To that voter it is
+// as if the leader had dropped them. So safety rests on the package's rules alone, and a wrong verdict costs a snapshot.
+
+const (
+	// lap is how long a leader watches a voter's pace before each verdict. It waits for a backlog that will take two more.
+	// With what is on the way by then, that is the time that it gives a voter which does not answer.
+	lap = fitness.IgnoredAfter / 4
+
+	// maxCopyPerBacklog bounds the snapshot that a skip makes necessary. A node that has missed a little of many large ranges
+	// would otherwise need all its data again. Its log would fill meanwhile, and stop those ranges for much longer.
+	maxCopyPerBacklog = 16
+)
+
+// ShouldSkip reports, at most once a lap, whether writes would wait too long for f to take its backlog.
+// The leader must ask in every Advance.
+func ShouldSkip(j *fitness.Judge, f *view.Follower, writesWait bool) bool {
+	if !writesWait || !gainsBySkipping(j.Leader, f) || majorityIsAhead(j) {
+		f.LapEnds = 0
+		return false
+	}
+	if f.LapEnds != 0 && !j.Due(f.LapEnds) {
+		return false
+	}
+	slow := f.LapEnds != 0 && bytesBetween(j.Own, f.Match, j.State.Applied) > 2*bytesBetween(j.Own, f.LapFrom, f.Match)
+	f.LapFrom, f.LapEnds = f.Match, j.Now().Add(lap)
+	j.Due(f.LapEnds)
+	return slow
+}
+
+// gainsBySkipping reports whether f is taking a backlog that is worth a snapshot, and could take that instead.
+func gainsBySkipping(l *view.Leader, f *view.Follower) bool {
+	if f.Match >= l.State.Applied || f.Match < l.Log.Truncated() || !f.Peer.Answers() || f.Peer.Stalled() || f.Peer.Full() {
+		return false
+	}
+	backlog := bytesBetween(l.Own, f.Match, l.State.Applied)
+	if backlog <= l.Peers.Bank.Least || backlog < l.State.Size.Credible()/maxCopyPerBacklog { // The former is sent all at once.
+		return false
+	}
+	member, _ := l.Desc().Replica(f.ID)
+	// A match from an earlier epoch may be out of date. And a range that is a copy short gives up no other.
+	return member.Role != ranges.Learner && f.Epoch == f.Peer.Epoch() && !slices.ContainsFunc(l.Followers, func(other view.Follower) bool {
+		member, _ := l.Desc().Replica(other.ID)
+		return member.Role != ranges.Learner && (other.Absent || other.LogOnly)
+	})
+}
+
+// majorityIsAhead reports whether the range can commit with the voters that have nothing to skip.
+func majorityIsAhead(j *fitness.Judge) bool {
+	return j.Desc().Quorum(func(other ranges.Replica) bool {
+		f := j.Follower(other.ID)
+		return f == nil || (f.Match >= j.State.Applied && f.Peer.Answers() && !f.Peer.Stalled() && !j.Ignores(f) && !j.Spare(f))
+	})
+}
+
+func bytesBetween(o *view.Own, after, through ranges.Index) int64 {
+	return o.Log.BytesAfter(after) - o.Log.BytesAfter(through)
+}
