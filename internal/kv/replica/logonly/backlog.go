@@ -31,7 +31,7 @@ func ShouldSkip(j *fitness.Judge, f *view.Follower, writesWait bool) bool {
 	if f.LapEnds != 0 && !j.Due(f.LapEnds) {
 		return false
 	}
-	slow := f.LapEnds != 0 && bytesBetween(j.Own, f.Match, j.State.Applied) > 2*bytesBetween(j.Own, f.LapFrom, f.Match)
+	slow := f.LapEnds != 0 && j.Backlog(f) > 2*(j.Log.BytesAfter(f.LapFrom)-j.Log.BytesAfter(f.Match))
 	f.LapFrom, f.LapEnds = f.Match, j.Now().Add(lap)
 	j.Due(f.LapEnds)
 	return slow
@@ -39,11 +39,10 @@ func ShouldSkip(j *fitness.Judge, f *view.Follower, writesWait bool) bool {
 
 // gainsBySkipping reports whether f is taking a backlog that is worth a snapshot, and could take that instead.
 func gainsBySkipping(l *view.Leader, f *view.Follower) bool {
-	if f.Match >= l.State.Applied || f.Match < l.Log.Truncated() || !f.Peer.Answers() || f.Peer.Stalled() || f.Peer.Full() {
+	if !l.FarBehind(f) || f.Match < l.Log.Truncated() || !f.Peer.Answers() || f.Peer.Stalled() || f.Peer.Full() {
 		return false
 	}
-	backlog := bytesBetween(l.Own, f.Match, l.State.Applied)
-	if backlog <= l.Peers.Bank.Least || backlog < l.State.Size.Credible()/maxCopyPerBacklog { // The former is sent all at once.
+	if l.Backlog(f) < l.State.Size.Credible()/maxCopyPerBacklog {
 		return false
 	}
 	member, _ := l.Desc().Replica(f.ID)
@@ -60,8 +59,4 @@ func majorityIsAhead(j *fitness.Judge) bool {
 		f := j.Follower(other.ID)
 		return f == nil || (f.Match >= j.State.Applied && f.Peer.Answers() && !f.Peer.Stalled() && !j.Ignores(f) && !j.Spare(f))
 	})
-}
-
-func bytesBetween(o *view.Own, after, through ranges.Index) int64 {
-	return o.Log.BytesAfter(after) - o.Log.BytesAfter(through)
 }

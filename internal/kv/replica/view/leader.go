@@ -1,7 +1,6 @@
 package view
 
 import (
-	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -97,17 +96,37 @@ func (l *Leader) CaughtUp(f *Follower) bool {
 	return !f.LogOnly && f.Match >= l.Log.Truncated() && l.Lag(f) <= caughtUpBytes
 }
 
-// LacksCopy reports whether the range needs a voter that awaits a snapshot. A change of the
-// descriptor would then not commit until that has come, and nor would any write after it.
+// Backlog returns the bytes that the leader has applied, and f has yet to store.
+func (l *Leader) Backlog(f *Follower) int64 {
+	if f.Match >= l.State.Applied {
+		return 0
+	}
+	return l.Log.BytesAfter(f.Match) - l.Log.BytesAfter(l.State.Applied)
+}
+
+// FarBehind reports whether f's Backlog is more than is sent all at once.
+func (l *Leader) FarBehind(f *Follower) bool { return l.Backlog(f) > l.Peers.Bank.Least }
+
+// LacksCopy reports whether the range needs a voter that awaits a snapshot, or may skip its backlog and then will.
+// A change of the descriptor would not commit until that voter has its data, and nor would any write after it.
 func (l *Leader) LacksCopy() bool {
-	awaits := slices.ContainsFunc(l.Followers, func(f Follower) bool {
-		member, _ := l.Desc().Replica(f.ID)
-		return member.Role != ranges.Learner && f.Peer.Answers() && (f.LogOnly || f.Match < l.Log.Truncated())
-	})
-	return awaits && !l.Desc().Quorum(func(other ranges.Replica) bool {
-		f := l.Follower(other.ID)
-		return f == nil || (f.Peer.Fit() && l.CaughtUp(f))
-	})
+	awaits := func(f *Follower) bool { return f.LogOnly || f.Match < l.Log.Truncated() }
+	return l.needs(awaits, func(f *Follower) bool { return f.Peer.Fit() && l.CaughtUp(f) }) ||
+		l.needs(l.FarBehind, func(f *Follower) bool { return f.Peer.Answers() && !l.FarBehind(f) })
+}
+
+// needs reports whether some voter that answers is behind, and the leader has no majority with those that are ready.
+func (l *Leader) needs(behind, ready func(*Follower) bool) bool {
+	for i := range l.Followers {
+		f := &l.Followers[i]
+		if member, _ := l.Desc().Replica(f.ID); member.Role != ranges.Learner && f.Peer.Answers() && behind(f) {
+			return !l.Desc().Quorum(func(other ranges.Replica) bool {
+				f := l.Follower(other.ID)
+				return f == nil || ready(f)
+			})
+		}
+	}
+	return false
 }
 
 // Disowns reports whether f has ended its support for this term on purpose.
