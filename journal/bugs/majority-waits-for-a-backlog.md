@@ -2,20 +2,47 @@
 
 Status: open.
 
+**Mended, but for the cases under "What is left".**
+
 **How it shows.** With default settings, one node of three is down while four ranges take 230 MiB each. It returns over 1 Gbit/s, and another is killed before it is ready.
 The last of those ranges was silent for 7.0 s, where 5 s are promised. No byte of a snapshot was sent, and nothing was lost. Over 4 MiB/s, a range that had missed 160 MiB was silent for all 18 s that it was watched.
 An [independent check](../measurements/final-check-of-0.3.0.md) found this at `3fdec324`.
+An independent test of the promises saw 11.5 s, for 150 MB over 100 Mbit/s.
 
-**Cause,** as seen from outside. Only a voter that needs a snapshot [skips to a committed entry](../decisions/log-only-voter.md). One whose entries are all still in the leader's log must be sent them before it can acknowledge a new one.
-So a node that has missed more is of use sooner: after 1,150 MiB the same fault cost 2.2 s.
+**Cause.** Only a voter that needed a snapshot [skipped to a committed entry](../decisions/log-only-voter.md). One whose entries were all still in the leader's log had to be sent them before it could acknowledge a new one.
+So a node that had missed more was of use sooner: after 1,150 MiB the same fault cost 2.2 s.
 
 **How long it can be.** A node kept about 1,090 MiB of log for a voter that was away, with `log-retention` at `auto` and at `64MiB` alike. Release 0.2.0 kept as much.
 That is about 9 s at 1 Gbit/s, so lowering the setting does not help. A cluster in which many leaders each keep that much was not tried.
 
 **What avoids it.** `/readyz` fails until the node has caught up, so a rolling restart that waits for it is safe.
 
-**What was tried.** While writes wait for such a voter, the leader measures its pace every 500 ms, and sends the usual invitation to skip if the rest would take over a second.
-It also proposes no split, merge or move meanwhile. In one run each, that cut a silence for 150 MB over 100 Mbit/s from 11.5 to 1.5 s, and that of `log-far-behind` to 2.1 s.
-It leaves out a voter that lacks under a sixteenth of the range, whose snapshot would cost too much. It is not in the product, since not all of the simulator's jobs have run on it. None has failed.
+**Fix.** While writes wait for such a voter, the leader measures its pace every 500 ms. If the rest would take over a second, it sends the usual invitation to skip: see `logonly.ShouldSkip`.
+To the voter that is as if the leader had dropped those entries. So no message, format or rule of safety is new, and it needs no new cluster version.
+The leader also proposes no split, merge or move while it needs a voter that is over 1 MiB behind, since a bare log could not commit that.
 
-**Test.** `log-far-behind` in `tools/check` is expected to fail, with a gap of up to 10 s.
+| On real nodes, one run each | Before | After |
+|---|---|---|
+| 150 MB over 100 Mbit/s | 11.5 s | 1.5 s |
+| `log-far-behind`: 920 MiB over 1 Gbit/s | 7.0 and 7.6 s, in the checks of 0.3.0 | 2.1 s |
+
+| Rejected, on reading the code | Why |
+|---|---|
+| Offer a snapshot, and let its progress invite the voter as usual | A replica that has admitted a snapshot applies nothing, and one that has committed more than it has applied may not skip. The backlog would keep it in that state |
+| Invite once the leader's entries have not committed for a second | A leader without credit proposes nothing, so it has no such entries |
+| Let every needed voter skip | A thousand ranges of 200 MiB that each lack 1 MiB would need 200 GiB in place of 1. Bare logs would fill meanwhile, and stop those ranges for much longer |
+
+**What it costs.** The voter needs a snapshot, of up to 16 times the bytes that it lacked. Until that has come it is no copy of the data, and its disk holds both the old and the new.
+
+**What is left.** The range waits for the backlog:
+- If that is under 1 MiB, or under a sixteenth of the range. That takes over 5 s only on a slow link, or if many such ranges share one.
+  To mend it, a voter would have to fill a gap in its log from the old entries, and a log cannot have a gap.
+- If the voter's disk is full, or another voter has no data. That is on purpose.
+- While the voter applies entries more slowly than they arrive, since it skips only once it has applied what it knows to have committed. That was read in the code, and not tried.
+- Wherever [a voter that needs a snapshot](majority-waits-for-a-snapshot.md) cannot help either.
+
+A first draft of the last script below showed something else. After a link had slowed from megabytes to 230 KiB a second, the leader still had the credit of the fast one.
+It sent its first append of 256 KiB again for each Raft heartbeat, and new entries waited behind those copies, although the voter had skipped. That was not tried on real nodes.
+
+**Test.** The scripts `needed_voter_skips_its_backlog`, `new_leader_lets_a_voter_skip_its_backlog` and `split_waits_for_a_voter_with_a_backlog` fail without the fix, and so does `log-far-behind` in `tools/check`.
+In `spare_voter_takes_its_backlog` and `needed_voter_takes_a_short_backlog` the voter must not skip. `large_range_waits_for_a_backlog` is expected to fail.

@@ -10,7 +10,7 @@ if the voter skips to an entry that has not committed, if a second voter skips t
 ## The design
 A replica that has been sending a needed snapshot for 250 ms invites its receiver to skip to the sender's applied entry. The receiver becomes a [waiting replica](waiting-replicas.md), and keeps its old data until the snapshot has come.
 To it is attached an ordinary `Replica` that applies nothing and never campaigns. So votes, lease support, doubt and the checks for forks are the usual code, while the store, `drover recover` and a restart see only a log without data.
-Package `logonly` has the rules.
+Package `logonly` has the rules. A voter may also [skip a long backlog](../bugs/majority-waits-for-a-backlog.md).
 
 | Question | Chosen | The other way |
 |---|---|---|

@@ -15,7 +15,6 @@ var openBugs = []struct {
 }{
 	{"late-voter-needs-over-five-seconds", "net-needed-is-late", `one node dead, and one 1s late`, 10 * time.Second},
 	{"late-voter-needs-over-five-seconds", "disk-slow-election", `flushes of (200|240|300)ms on two nodes, and the third: [a-z ]+`, 10 * time.Second},
-	{"majority-waits-for-a-backlog", "log-far-behind", `C is far behind and A is dead`, 10 * time.Second},
 }
 
 // openBugBehind returns the name of the open bug that explains a failure, if one does.
