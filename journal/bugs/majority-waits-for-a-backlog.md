@@ -21,6 +21,9 @@ That is about 9 s at 1 Gbit/s, so lowering the setting does not help. A cluster 
 To the voter that is as if the leader had dropped those entries. So no message, format or rule of safety is new, and it needs no new cluster version.
 The leader also proposes no split, merge or move while it needs a voter that is over 1 MiB behind, since a bare log could not commit that.
 
+**What a review found.** The first version passed all the simulator's random runs, and was unsafe. If the voter that had the second copy came back with an old disk, both followers had backlogs, and both skipped in the same lap.
+The leader's note of a second copy was out of date, and [the check for that](two-voters-skip-after-an-old-disk.md) looked only at snapshots. Now some other voter must have those entries, or have been unable to answer in this term.
+
 | On real nodes, one run each | Before | After |
 |---|---|---|
 | 150 MB over 100 Mbit/s | 11.5 s | 1.5 s |
@@ -43,6 +46,7 @@ The leader also proposes no split, merge or move while it needs a voter that is 
 
 A first draft of the last script below showed something else. After a link had slowed from megabytes to 230 KiB a second, the leader still had the credit of the fast one.
 It sent its first append of 256 KiB again for each Raft heartbeat, and new entries waited behind those copies, although the voter had skipped. That was not tried on real nodes.
+A new leader does the same: at 250 KiB a second, two such copies took the silence to 5.2 s in 3 draws of 20.
 
 **Test.** The scripts `needed_voter_skips_its_backlog`, `new_leader_lets_a_voter_skip_its_backlog` and `split_waits_for_a_voter_with_a_backlog` fail without the fix, and so does `log-far-behind` in `tools/check`.
-In `spare_voter_takes_its_backlog` and `needed_voter_takes_a_short_backlog` the voter must not skip. `large_range_waits_for_a_backlog` is expected to fail.
+In `no_voter_skips_a_backlog_without_a_second_copy`, `spare_voter_takes_its_backlog` and `needed_voter_takes_a_short_backlog` the voter must not skip. `large_range_waits_for_a_backlog` is expected to fail.

@@ -24,7 +24,7 @@ const (
 // ShouldSkip reports, at most once a lap, whether writes would wait too long for f to take its backlog.
 // The leader must ask in every Advance.
 func ShouldSkip(j *fitness.Judge, f *view.Follower, writesWait bool) bool {
-	if !writesWait || !gainsBySkipping(j.Leader, f) || majorityIsAhead(j) {
+	if !writesWait || !gainsBySkipping(j.Leader, f) || majorityIsAhead(j) || !mayHaveSecondCopy(j.Leader) {
 		f.LapEnds = 0
 		return false
 	}
@@ -58,5 +58,15 @@ func majorityIsAhead(j *fitness.Judge) bool {
 	return j.Desc().Quorum(func(other ranges.Replica) bool {
 		f := j.Follower(other.ID)
 		return f == nil || (f.Match >= j.State.Applied && f.Peer.Answers() && !f.Peer.Stalled() && !j.Ignores(f) && !j.Spare(f))
+	})
+}
+
+// mayHaveSecondCopy reports whether some other voter has all that the leader has applied, or has been unable to say in this term.
+// If none has, the one that Copies remembers has lost it, as with an old disk.
+func mayHaveSecondCopy(l *view.Leader) bool {
+	return slices.ContainsFunc(l.Followers, func(f view.Follower) bool {
+		member, _ := l.Desc().Replica(f.ID)
+		unknown := f.Match == 0 && (!f.Peer.Answers() || f.Peer.Stalled() || f.Peer.Full())
+		return member.Role != ranges.Learner && (f.Match >= l.State.Applied || unknown)
 	})
 }
