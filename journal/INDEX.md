@@ -441,6 +441,7 @@ Written by `go run ./tools/journal`.
 - [A leader that stepped down for a better majority won again at once](bugs/leader-of-a-stalled-majority-wins-again.md)
 - [A leader that could reach no spare node tried the same repair for ever](bugs/leader-reaches-no-target.md)
 - [A leader that could not apply its entries gave out a stamp that was too old, and a write ended as unknown](bugs/leader-that-cannot-apply-tells-an-old-clock.md)
+- [A leader that could not commit gave out a stamp that was too old, and a write ended as unknown](bugs/leader-that-cannot-commit-tells-an-old-clock.md)
 - [In an overload, one answer that was less late than the others deposed leaders](bugs/less-late-answer-deposes-leaders.md)
 - [A Redis library's own resend can apply a write twice](bugs/library-resends-a-write.md)
 - [A link outlived its certificate, and any connection its authority](bugs/link-outlives-its-certificate.md)

@@ -7,11 +7,11 @@ type Revision uint32
 
 const (
 	// Formats is this program's revision. TestAChangeOfFormatRaisesTheRevision says when it must rise.
-	Formats Revision = 34
+	Formats Revision = 35
 
 	// Previous is the one earlier release beside which this program runs, and PreviousFormats is the revision that it was released with.
 	Previous                 = V0_3
-	PreviousFormats Revision = 25
+	PreviousFormats Revision = 35
 )
 
 // Meet returns an IncompatibleError unless this program can run beside a node that runs binary, at the given revision,
