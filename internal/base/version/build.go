@@ -11,7 +11,7 @@ const (
 
 	// Previous is the one earlier release beside which this program runs, and PreviousFormats is the revision that it was released with.
 	Previous                 = V0_3
-	PreviousFormats Revision = 35
+	PreviousFormats Revision = 25
 )
 
 // Meet returns an IncompatibleError unless this program can run beside a node that runs binary, at the given revision,
