@@ -81,6 +81,7 @@ type node struct {
 	outmatchedAt int64 // The requests that it served of the last burden that it passed on, or zero.
 	capped       bool  // Its share is less than a full one, because it can take no more.
 	disk         disk
+	gain         gain
 
 	receiving, sending, reserved int64 // Bytes of its dockets that pending moves take up, and of follow-up moves to it.
 	window                       window

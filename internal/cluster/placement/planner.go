@@ -84,7 +84,7 @@ type Planner struct {
 	unhealed, out                int
 	unjudged                     int
 	done                         int
-	mostLacking                  Fractions // The most that nodes have lacked since the moves under way began.
+	progress                     progress
 
 	now clock.Time // The time that was passed to the current call.
 
@@ -200,7 +200,7 @@ func (p *Planner) rangeInfo(id ranges.RangeID) *rangeInfo {
 
 // learn merges a route into ri.
 func (p *Planner) learn(now clock.Time, ri *rangeInfo, r ranges.Route) {
-	was := ri.Route
+	was, led := ri.Route, ri.leader
 	ri.Route, _ = was.Merge(r)
 	if ri.Desc != was.Desc {
 		p.gaps += gap(ri.Desc) - gap(was.Desc)
@@ -211,6 +211,7 @@ func (p *Planner) learn(now clock.Time, ri *rangeInfo, r ranges.Route) {
 	if !ri.nodes.has(ri.leader) {
 		ri.leader = nil
 	}
+	p.passRequests(ri, led, ri.leader)
 	if was.Leader != 0 && ri.Leader != was.Leader {
 		if ri.rates[requests].now > 0 {
 			p.warmingUp.start(&ri.warmingUp, ri, now.Add(rateWarmUp))

@@ -40,6 +40,27 @@ func TestRequestsThatStopHaveNotMoved(t *testing.T) {
 	}
 }
 
+// Nodes report at different moments. So as the load falls, the first to report seems for a while to lack requests.
+func TestRequestsThatFallNodeByNodeHaveNotMoved(t *testing.T) {
+	m := even(t, 3, 30, 1<<20)
+	m.copied = func(ranges.NodeID) bool { return false }
+	m.join(1)
+	for _, perS := range []float64{100, 10, 100} {
+		for leader := ranges.NodeID(1); leader <= 3; leader++ {
+			for _, r := range m.ranges {
+				if r.Leader == leader {
+					r.WritesPerS, r.ReadsPerS = perS, 0
+					m.report(r)
+				}
+			}
+			m.run(time.Second)
+			if s := m.Summary(); s.Running == 0 || s.Moved.Requests != 0 {
+				t.Fatalf("once %v has reported %v writes a second for each range, before any copy has arrived: %+v", leader, perS, s)
+			}
+		}
+	}
+}
+
 func TestNothingRemainsToMoveOnOneNode(t *testing.T) {
 	m := newModel(t, 1)
 	m.join(1)
