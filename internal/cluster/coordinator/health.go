@@ -25,9 +25,12 @@ func (c *Coordinator) judgeTrouble() {
 		observers int
 		verdict   health.Verdict
 	}
-	charges := map[ranges.NodeID]charge{}
+	charges, unheard := map[ranges.NodeID]charge{}, 0
 	for _, m := range c.memberList.Members {
 		observer := c.nodes[m.ID]
+		if observer.run == 0 && !m.Dead && !m.Removed {
+			unheard++
+		}
 		if observer.silent || observer.peers.Live == 0 {
 			continue
 		}
@@ -50,7 +53,7 @@ func (c *Coordinator) judgeTrouble() {
 			}
 			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: reason})
 		}
-		n.trouble = trouble
+		n.trouble, n.cleared = trouble, !health.Convicts(charged.observers+unheard, n.peers.Peers)
 	}
 }
 
@@ -226,6 +229,7 @@ func (c *Coordinator) leadsOutage(now clock.Time, node ranges.NodeID) bool {
 type countdown struct {
 	Suspect time.Duration `json:",omitempty"` // How long it has been silent or unable to replicate.
 	Missing time.Duration `json:",omitempty"` // How long some of its voters have been missing.
+	Unseen  time.Duration `json:",omitempty"` // For how long, of that, no planner has found any.
 	Gone    time.Duration `json:",omitempty"` // How long it has been both removed and dead.
 
 	// How long its voter of one range has proved itself to no leader.
@@ -253,7 +257,7 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 			n.goneAt = now.Add(-saved.Gone)
 		}
 		if saved.Missing > 0 {
-			c.planner.Inherit(now, m.ID, saved.Missing)
+			c.planner.Inherit(now, m.ID, saved.Missing, saved.Unseen)
 		}
 		if saved.Unproven > 0 && !mutant.On("planner-change-ends-outage") {
 			c.planner.InheritUnproven(now, m.ID, saved.UnprovenIn, saved.Unproven)
@@ -277,7 +281,8 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 			current[m.ID] = countdown{Gone: now.Sub(c.nodes[m.ID].goneAt).Truncate(goneStep)}
 			continue
 		}
-		cd := countdown{Missing: round(c.planner.MissingFor(now, m.ID))}
+		missing, unseen := c.planner.MissingFor(now, m.ID)
+		cd := countdown{Missing: round(missing), Unseen: unseen.Truncate(step)}
 		if in, d := c.planner.UnprovenFor(now, m.ID); d >= step {
 			cd.Unproven, cd.UnprovenIn = d.Truncate(step), in
 		}
@@ -300,6 +305,10 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 // the next call tries again.
 func (c *Coordinator) saveCountdowns(ctx context.Context) {
 	c.mu.Lock()
+	c.judgeTrouble() // Reports have come since the last plan, and this save may be the only one of a tenure.
+	for _, n := range c.nodes {
+		n.noteWell(c.warm)
+	}
 	current := c.currentCountdowns()
 	skip := maps.Equal(current, c.countdowns) || c.Env.Now().Sub(c.lastTick) > report.Interval // This process was paused.
 	c.mu.Unlock()

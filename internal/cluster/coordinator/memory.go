@@ -36,7 +36,11 @@ func (m *Memory) makeUp(now clock.Time, saved map[ranges.NodeID]countdown, deadA
 	resumed := make(map[ranges.NodeID]countdown, len(saved))
 	for id, cd := range saved {
 		was := m.countdowns[id]
-		cd.Suspect, cd.Missing = advance(was.Suspect, cd.Suspect), advance(was.Missing, cd.Missing)
+		missing := advance(was.Missing, cd.Missing)
+		if was.Unseen > 0 && cd.Unseen > was.Unseen {
+			cd.Unseen += missing - cd.Missing
+		}
+		cd.Suspect, cd.Missing = advance(was.Suspect, cd.Suspect), missing
 		resumed[id] = cd
 	}
 	m.countdowns, m.at = resumed, now

@@ -29,6 +29,11 @@ type absences struct {
 	nextLook  clock.Time
 }
 
+// An inheritance says since when earlier planners found voters missing on a node, and until when this one takes their word.
+type inheritance struct{ since, until clock.Time }
+
+func (i inheritance) holds(now clock.Time) bool { return now < i.until }
+
 // An unprovenVoter is a node's voter of one range, which no report has had as OK for some time.
 type unprovenVoter struct {
 	of    ranges.RangeID
@@ -58,21 +63,22 @@ func (p *Planner) SetVerdicts(observer ranges.NodeID, verdicts ranges.NodeVerdic
 	n.verdicts = verdicts
 }
 
-// Inherit says that, by an earlier planner's count, a node has had voters missing for d.
-func (p *Planner) Inherit(now clock.Time, id ranges.NodeID, d time.Duration) {
-	p.node(id).inherited, p.inheritUntil = now.Add(-d), now.Add(inheritFor)
+// Inherit says that, by earlier planners' count, a node has had voters missing for d, although they have found none for
+// the last unseen of it. They and this one share one inheritFor, or a series of short tenures would never end it.
+func (p *Planner) Inherit(now clock.Time, id ranges.NodeID, d, unseen time.Duration) {
+	p.node(id).inherited = inheritance{since: now.Add(-d), until: now.Add(inheritFor - unseen)}
 }
 
-// MissingFor returns how long a node has had voters missing, which is what Inherit takes.
-func (p *Planner) MissingFor(now clock.Time, id ranges.NodeID) time.Duration {
+// MissingFor returns what Inherit takes.
+func (p *Planner) MissingFor(now clock.Time, id ranges.NodeID) (d, unseen time.Duration) {
 	switch n := p.byID[id]; {
 	case n == nil:
 	case n.absences.total > 0:
-		return now.Sub(n.absences.since)
-	case n.inherited != 0 && now < p.inheritUntil:
-		return now.Sub(n.inherited)
+		return now.Sub(n.absences.since), 0
+	case n.inherited.holds(now):
+		return now.Sub(n.inherited.since), inheritFor - n.inherited.until.Sub(now)
 	}
-	return 0
+	return 0, 0
 }
 
 // InheritUnproven says that, by an earlier planner's count, a node's voter of a range has proved itself to no leader for d.
@@ -192,8 +198,8 @@ func (p *Planner) findAbsences(ri *rangeInfo) {
 		}
 		if !was {
 			a.node, a.since = ri.nodes[i], p.now
-			if a.node.inherited != 0 && p.now < p.inheritUntil {
-				a.since = a.node.inherited
+			if a.node.inherited.holds(p.now) {
+				a.since = a.node.inherited.since
 			}
 		}
 		found = append(found, a)

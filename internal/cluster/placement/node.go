@@ -61,7 +61,7 @@ type node struct {
 
 	verdicts  ranges.NodeVerdicts // What this node, as a leader, says of other nodes.
 	absences  absences
-	inherited clock.Time    // Since when an earlier planner found voters missing here, or zero.
+	inherited inheritance
 	unproven  unprovenVoter // See longestUnproven.
 
 	held     holding          // What it has now, as reported.
