@@ -188,7 +188,6 @@ Written by `go run ./tools/journal`.
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
 - [A bad block still stops its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
-- [While the planner keeps changing, a node's return does not end its countdown](bugs/changing-planners-miss-a-return.md)
 - [A wrong clock still moves deadlines while the other nodes cannot show that it is wrong](bugs/clocks-that-cannot-be-told-apart.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
@@ -219,7 +218,7 @@ Written by `go run ./tools/journal`.
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
-- [Three failures of the last checks were not traced](bugs/untraced-failures-of-the-last-check.md)
+- [Two failures of the last checks were not traced](bugs/untraced-failures-of-the-last-check.md)
 
 ## Closed bugs
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
@@ -256,6 +255,7 @@ Written by `go run ./tools/journal`.
 - [After pcall caught an error, a script's functions had their own copies of its variables](bugs/caught-error-detaches-closures.md)
 - [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
 - [`drover certs` replaced a node's certificate with a client's, and the reverse](bugs/certs-replace-a-namesake.md)
+- [While the planner kept changing, a node's return did not end its countdown](bugs/changing-planners-miss-a-return.md)
 - [A dead node is replaced late if the planner changes every second](bugs/changing-planners-repair-late.md)
 - [The simulator demanded a timely expiry where none is promised](bugs/check-forgets-a-late-expiry.md)
 - [A cache library's `clear` deleted every key of the cluster](bugs/clear-of-a-cache-empties-the-cluster.md)
@@ -343,6 +343,7 @@ Written by `go run ./tools/journal`.
 - [A sync of the log failed, and its writes were acknowledged](bugs/failed-sync-is-acknowledged.md)
 - [A disk that fails most reads holds up the node's loop](bugs/failing-reads-stop-the-loop.md)
 - [During an upgrade, a failover made the event loop read from every log at once](bugs/failover-reads-every-log-at-once.md)
+- [`status` took a change of load for requests that had moved](bugs/falling-load-counts-as-moved.md)
 - [A Go client with a round trip of 700 ms never found a route](bugs/far-client-finds-no-route.md)
 - [With round trips over 150 ms, a range that took writes could not transfer its leadership](bugs/far-leader-cannot-transfer.md)
 - [On slow links, some nodes never found a new planner](bugs/far-nodes-never-find-a-new-planner.md)

@@ -211,7 +211,9 @@ func (p *Planner) learn(now clock.Time, ri *rangeInfo, r ranges.Route) {
 	if !ri.nodes.has(ri.leader) {
 		ri.leader = nil
 	}
-	p.passRequests(ri, led, ri.leader)
+	if ri != p.system {
+		p.progress.passRequests(ri, led, ri.leader)
+	}
 	if was.Leader != 0 && ri.Leader != was.Leader {
 		if ri.rates[requests].now > 0 {
 			p.warmingUp.start(&ri.warmingUp, ri, now.Add(rateWarmUp))

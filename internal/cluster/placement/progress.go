@@ -50,11 +50,11 @@ func (p *Planner) followProgress() {
 }
 
 // passRequests notes that ri's requests have gone from one leader to another. Either may be nil.
-func (p *Planner) passRequests(ri *rangeInfo, from, to *node) {
-	if from == to || ri == p.system || p.progress.requests == 0 {
+func (p progress) passRequests(ri *rangeInfo, from, to *node) {
+	if from == to || p.requests == 0 {
 		return
 	}
-	part := min(float64(ri.rates[requests].now)/p.progress.requests, 1)
+	part := min(float64(ri.rates[requests].now)/p.requests, 1)
 	if from != nil {
 		from.gain.requests -= part
 	}
