@@ -38,6 +38,6 @@ that another has failed (`liveness/slack.go`). Support that lasts longer is alwa
 A cap on a node's unfinished elections was not built. It would have to be under ten here, and a node that is late for its clients' sake would then take minutes over an ordinary failover.
 The restarts of real nodes at those sizes were not repeated.
 
-**What it costs.** A starved node notices a peer that has really failed, or its own stalled disk, up to 10 s later. After a restart with a voter still down, a range's first election can come 0.4 s later, or 0.8 s with five voters.
+**What it costs.** A starved node notices a peer that has really failed, or its own stalled disk, up to 10 s later. [Most of that was won back](slack-outlasts-its-reason.md). After a restart with a voter still down, a range's first election can come 0.4 s later, or 0.8 s with five voters.
 
 **Test.** `TestRangesThatRestartTogetherElectOnlyOnce`, `TestOnlyLatenessThatGoesOnStarvesANode` and `TestEvenAStarvedNodeStopsSupportingASilentPeer`.

@@ -12,4 +12,7 @@ Status: open.
 In its first second each gets about 50 appends or acknowledgements and as many probes and answers, which is 5 s of work. We then had a leader gather writes into fewer entries while its oldest was over 100 ms old, and probes back off with the wait.
 Appends fell to 14 in that second, and the follower's queue to about 1 s, but the leader's stayed at 4 s. Five other scripts failed, so neither was kept.
 
-**Test.** The script `starved_majority_answers_in_time`, which is expected to fail.
+**Elections.** If a needed node stops for 700 ms at a time, a dead leader's range is silent for up to 5.9 s in the simulator. [Most of its extra waiting is gone](slack-outlasts-its-reason.md), and each step still waits for a stop.
+While its threads wait long for a core, a node also adds that wait to its timeouts, up to 10 s. Without that, storms of elections do not end.
+
+**Test.** The script `starved_majority_answers_in_time` and `TestNodesThatAreAllVeryStarvedReplaceADeadLeaderInTime`, which are expected to fail.

@@ -30,7 +30,11 @@ const CrowdInterval = time.Second
 // a thread that has slept gets a core soon, and waits only once it has some work to do.
 type Crowd struct {
 	last, recent Times
+	easySteps    int // How many in a row have had no unusual wait.
 }
+
+// Gone reports whether work has not been held up in the last two steps. What Step returns takes longer to fall.
+func (c *Crowd) Gone() bool { return c.easySteps >= 2 }
 
 // Step takes a new reading. It returns how long the work of a few calls would now wait, beyond what any busy machine explains.
 func (c *Crowd) Step(now Times) time.Duration {
@@ -40,8 +44,13 @@ func (c *Crowd) Step(now Times) time.Duration {
 		memory    = 4                            // In steps.
 		leastRun  = memory * CrowdInterval / 100 // The waits of an idle process say little.
 	)
-	c.recent.Ran += max(now.Ran-c.last.Ran, 0) - c.recent.Ran/memory
-	c.recent.Waited += max(now.Waited-c.last.Waited, 0) - c.recent.Waited/memory
+	ran, waited := max(now.Ran-c.last.Ran, 0), max(now.Waited-c.last.Waited, 0)
+	c.recent.Ran += ran - c.recent.Ran/memory
+	c.recent.Waited += waited - c.recent.Waited/memory
+	c.easySteps++
+	if waited > usualWait*max(ran, leastRun/memory) {
+		c.easySteps = 0
+	}
 	c.last = now
 	return work * max(c.recent.Waited/max(c.recent.Ran, leastRun)-usualWait, 0)
 }

@@ -28,6 +28,12 @@ func TestOnlyALongQueueForCoresIsACrowd(t *testing.T) {
 		if wait := run(c.each); (wait > 0) != c.crowded {
 			t.Errorf("%s: work waits for %v", name, wait)
 		}
+		for step := range 3 {
+			if crowd.Gone() != (!c.crowded || step == 2) {
+				t.Errorf("%s: after %d idle steps, Gone is %v", name, step, crowd.Gone())
+			}
+			crowd.Step(now)
+		}
 		if wait := run(Times{Ran: ms}); wait != 0 {
 			t.Errorf("%s: once the machine is idle, work waits for %v", name, wait)
 		}

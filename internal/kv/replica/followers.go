@@ -101,14 +101,19 @@ func (r *Replica) driveFollowers() {
 			timeout = max(timeout, min(delay, fitness.IgnoredAfter/2))
 			r.due(r.env.Now().Add(fitness.IgnoredAfter / 4))
 		}
-		if timeout != urgentAfter {
-			timeout += r.Peers.Slack()
-		}
-		if r.due(f.Since.Add(timeout)) {
+		if r.repeatIsDue(f, timeout) {
 			r.sendRaftHeartbeat(f)
-			r.due(f.Since.Add(timeout))
+			r.repeatIsDue(f, timeout)
 		}
 	}
+}
+
+// repeatIsDue is due for the next Raft heartbeat to f.
+func (r *Replica) repeatIsDue(f *view.Follower, timeout time.Duration) bool {
+	if timeout == urgentAfter {
+		return r.due(f.Since.Add(timeout))
+	}
+	return r.Overdue(f.Since.Add(timeout))
 }
 
 // sendRaftHeartbeat tells f what has committed. Its answer names its epoch of support, and makes

@@ -63,14 +63,14 @@ func (s *Store) Backlog() (turns int) {
 	return max(ready, appends/appendsPerAdvance) / ((len(s.shards) - 1) * s.advancesPerTurn)
 }
 
-// Starvation returns liveness.Tracker.Starvation. Any goroutine may call it.
-func (l *Loop) Starvation() time.Duration { return l.store.node.Peers.Starvation() }
+// Starvation returns liveness.Tracker.RecentStarvation. Any goroutine may call it.
+func (l *Loop) Starvation() time.Duration { return l.store.node.Peers.RecentStarvation() }
 
 // Agreed calls liveness.Tracker.Agreed. Any goroutine may call it.
 func (l *Loop) Agreed(own clock.Time) clock.Time { return l.store.node.Peers.Agreed(own) }
 
 // SetCrowding calls liveness.Tracker.SetCrowding. Any goroutine may call it.
-func (l *Loop) SetCrowding(wait time.Duration) { l.store.node.Peers.SetCrowding(wait) }
+func (l *Loop) SetCrowding(wait time.Duration, gone bool) { l.store.node.Peers.SetCrowding(wait, gone) }
 
 // Turn is Loop.Turn, for a caller that needs only one loop.
 func (s *Store) Turn() clock.Time { return s.soleLoop.Turn() }

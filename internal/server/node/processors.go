@@ -74,7 +74,8 @@ func (h *storeHost) watchCrowd(ctx context.Context) {
 	var crowd cores.Crowd
 	warnings := rate.Sometimes{Interval: time.Minute}
 	every(ctx, cores.CrowdInterval, func() {
-		h.anyLoop.SetCrowding(crowd.Step(cores.ReadTimes()))
+		wait := crowd.Step(cores.ReadTimes())
+		h.anyLoop.SetCrowding(wait, crowd.Gone())
 		if starvation := h.anyLoop.Starvation(); starvation > time.Second {
 			warnings.Do(func() {
 				h.cfg.Log.Warn("this node is short of CPU, and waits longer for other nodes", "by", starvation.Round(time.Millisecond))

@@ -51,7 +51,7 @@ func (d *Doubt) Silent() []ranges.NodeID { return d.inquiry.Silent(d.Desc()) }
 // Ask returns the replicas that are due to be asked where they stand. It asks again and again, since a voter that
 // crashes may lose the end of its log. strangers are those that have been heard of beside the descriptor.
 func (d *Doubt) Ask(strangers []ranges.Replica) []ranges.Replica {
-	if !d.Active() || !d.Due(d.askAt) {
+	if !d.Active() || d.askAt != 0 && !d.Overdue(d.askAt) {
 		return nil
 	}
 	asked := d.inquiry.Voters(d.Desc())
@@ -61,8 +61,8 @@ func (d *Doubt) Ask(strangers []ranges.Replica) []ranges.Replica {
 			asked = append(asked, other)
 		}
 	}
-	d.askAt = d.Now().Add(askEvery + d.Peers.Slack())
-	d.Due(d.askAt)
+	d.askAt = d.Now().Add(askEvery)
+	d.Overdue(d.askAt)
 	return asked
 }
 

@@ -20,14 +20,14 @@ type candidacy struct {
 // as its try gave the pre-votes before it asks for them again.
 func (s *Schedule) Stand(v View) {
 	c := &s.candidacy
-	c.until, c.refusers = v.Now.Add(v.patience(c.doublings)), nil
+	c.until, c.refusers = v.Now.Add(patience<<c.doublings), nil
 	if s.tries > 1 && !s.slotted {
 		s.at = max(s.at, v.Now.Add(v.jitter(v.timeout(min(s.tries-1, maxDoublings)))))
 	}
 }
 
 // Asked notes that the candidate's term is durable, and so that its requests have left. Its time counts from here.
-func (s *Schedule) Asked(v View) { s.candidacy.until = v.Now.Add(v.patience(s.candidacy.doublings)) }
+func (s *Schedule) Asked(v View) { s.candidacy.until = v.Now.Add(patience << s.candidacy.doublings) }
 
 // Refused notes that a voter will not vote for this candidate in its term.
 func (s *Schedule) Refused(voter ranges.ReplicaID) {
@@ -47,10 +47,10 @@ func (s *Schedule) MayStillWin(v View) bool {
 		peer := v.Peers.Peer(other.Node)
 		return peer.Answers() && !peer.Stalled() && !slices.Contains(c.refusers, other.ID)
 	})
-	if possible && v.Now >= c.until {
+	if possible && v.past(c.until) {
 		c.doublings = min(c.doublings+1, maxDoublings)
 	}
-	return possible && v.Now < c.until
+	return possible && !v.past(c.until)
 }
 
 // A ballot is a replica's vote for another, which may still win with it. If the voter campaigned
@@ -70,10 +70,10 @@ func (s *Schedule) Voted(v View, candidate ranges.ReplicaID) {
 	if b.candidate == candidate && b.term == v.Term {
 		return
 	}
-	if b.until != 0 && v.Now >= b.until {
+	if b.until != 0 && v.past(b.until) {
 		b.doublings = min(b.doublings+1, maxDoublings)
 	}
-	b.candidate, b.term, b.until = candidate, v.Term, v.Now.Add(v.patience(b.doublings))
+	b.candidate, b.term, b.until = candidate, v.Term, v.Now.Add(patience<<b.doublings)
 }
 
 // Withdrew notes that another replica is not a candidate, if it was one.
@@ -86,7 +86,7 @@ func (s *Schedule) Withdrew(other ranges.ReplicaID) {
 // Backs reports whether this replica should leave its try to the candidate that it has voted for.
 func (s *Schedule) Backs(v View) bool {
 	candidate, isMember := v.Desc.Replica(s.ballot.candidate)
-	if !isMember || v.Now >= s.ballot.until {
+	if !isMember || v.past(s.ballot.until) {
 		return false
 	}
 	peer := v.Peers.Peer(candidate.Node)

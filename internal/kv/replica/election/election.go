@@ -56,8 +56,8 @@ func (v View) jitter(d time.Duration) time.Duration {
 // timeout is Timeout for this node as it runs now, doubled so many times.
 func (v View) timeout(doublings uint8) time.Duration { return Timeout<<doublings + v.Peers.Slack() }
 
-// patience is the same for patience.
-func (v View) patience(doublings uint8) time.Duration { return patience<<doublings + v.Peers.Slack() }
+// past reports whether a time limit has run out, with the slack that this node has now.
+func (v View) past(limit clock.Time) bool { return v.Now >= limit.Add(v.Peers.Slack()) }
 
 // A Schedule is one replica's search for a leader. The zero Schedule has planned nothing.
 //
@@ -69,6 +69,7 @@ type Schedule struct {
 	slotted  bool       // at is a slot that the node has reserved for a campaign.
 	stranded bool       // The last try found that this replica could not campaign, or not win.
 	newborn  bool       // The range has not had a leader yet.
+	starved  bool       // The node was starved when Next last looked, so at may be far off.
 
 	candidacy candidacy
 	ballot    ballot
@@ -93,9 +94,17 @@ func (s *Schedule) PlanFirst(now clock.Time, led bool) {
 }
 
 // Next returns when to try next. If no search is under way, it begins one.
+// On a starved node it may be only the time to ask again: a wait that starvation has made long ends with it.
 func (s *Schedule) Next(v View) clock.Time {
+	starved := v.Peers.Starvation() > 0
 	if s.at == 0 {
 		s.at = v.Now.Add(s.delay(v))
+	} else if s.starved && !starved && !s.slotted {
+		s.at = min(s.at, v.Now.Add(s.delay(v)))
+	}
+	s.starved = starved
+	if starved {
+		return min(s.at, v.Peers.NextLook(v.Now, v.Now))
 	}
 	return s.at
 }
@@ -129,7 +138,7 @@ func (s *Schedule) BackOff(v View) clock.Time {
 		doublings = min(s.tries, maxStrandedDoublings)
 	}
 	s.at, s.slotted, s.tries = v.Now.Add(v.jitter(v.timeout(doublings))), false, min(s.tries+1, maxTries)
-	return s.at
+	return s.Next(v)
 }
 
 // Defer puts off this replica's campaign, to leave time for an election that is under way.
@@ -186,7 +195,7 @@ func (s *Schedule) Overtake(v View, loser ranges.ReplicaID, preCandidate bool) {
 
 // Reset ends the search, and forgets its failures. The caller calls it while the replica has a leader.
 func (s *Schedule) Reset() {
-	s.at, s.tries, s.slotted, s.stranded, s.newborn = 0, 0, false, false, false
+	s.at, s.tries, s.slotted, s.stranded, s.newborn, s.starved = 0, 0, false, false, false, false
 }
 
 // EndBackoff starts the search afresh if a try has failed. The caller knows that the cause is gone.

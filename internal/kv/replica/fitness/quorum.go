@@ -22,7 +22,7 @@ func (j *Judge) HasQuorum() (has, givesUp bool) {
 	}
 	j.cutOffAt = cmp.Or(j.cutOffAt, j.Now())
 	// One that is ignored has waited long enough.
-	return false, !mutant.On("lead-on-without-a-majority") && (j.Ignored() || j.Due(j.cutOffAt.Add(quorumGrace+j.Peers.Slack())))
+	return false, !mutant.On("lead-on-without-a-majority") && (j.Ignored() || j.Overdue(j.cutOffAt.Add(quorumGrace)))
 }
 
 // CutOff reports whether the leader had no quorum when HasQuorum last looked.

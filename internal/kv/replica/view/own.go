@@ -149,3 +149,6 @@ func (o *Own) UncommittedChanges(entries []*raftpb.Entry) (at []ranges.Index) {
 func (o *Own) NewMessage(kind raftpb.MessageType, to ranges.ReplicaID) *raftpb.Message {
 	return raftgroup.NewMessage(kind, o.Self, to, o.Term)
 }
+
+// Overdue is Due for a timeout, which lasts longer by the slack that the node has when it runs out.
+func (o *Own) Overdue(t clock.Time) bool { return o.Due(o.Peers.NextLook(t, o.Now())) }
