@@ -633,6 +633,7 @@ Written by `go run ./tools/journal`.
 - [A range that had long been silent was still sent a whole credit of writes](bugs/silent-range-is-sent-a-whole-credit.md)
 - [A very busy range that falls silent holds up its neighbours for a second](bugs/silent-range-takes-the-credit.md)
 - [The simulator counted on a node whose messages it still held for 4 s](bugs/simulator-keeps-an-old-queue.md)
+- [A starved node's longer waits outlasted their reasons](bugs/slack-outlasts-its-reason.md)
 - [Small transactions that read one long value many times stall other ranges](bugs/slices-of-a-value-stall-other-ranges.md)
 - [Slices of short values passed the weighing](bugs/slices-pass-the-weighing.md)
 - [A slow backup gave up although no range was down](bugs/slow-backup-gives-up.md)
