@@ -512,6 +512,7 @@ Written by `go run ./tools/journal`.
 - [A few seconds of failed reads retire sound stores](bugs/outage-retires-sound-stores.md)
 - [A node stopped as if its log had forked, when a follower passed on an outdated entry](bugs/outdated-tail-passes-for-a-fork.md)
 - [An overload of all nodes cost every idle range its leader](bugs/overload-shuns-every-node.md)
+- [Calls that were overtaken in a leader's queue were never refused](bugs/overtaken-calls-wait-for-ever.md)
 - [The padded `QUEUED` made three libraries apply a transaction twice](bugs/padded-queued-breaks-old-libraries.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
