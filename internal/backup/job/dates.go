@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
 
@@ -52,17 +53,20 @@ func (j *job) readCalendar(ctx context.Context) (calendar, error) {
 	}
 }
 
-// askDates asks all nodes, and does without those that are down.
+// askDates asks all nodes, and does without those that are down. One that lacks the call has answered, with no reading.
 func (j *job) askDates(ctx context.Context) (c calendar, answers int) {
 	c = calendar{{asked: clock.Now(), boot: clock.Now(), date: clock.Today(), machine: clock.ThisMachine(), answered: clock.Now()}}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for id, addr := range *j.nodes.Load() {
 		calls.Go(func() {
-			if reading, err := j.askDate(ctx, rpc.Peer{Node: id, Addr: addr}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			reading, err := j.askDate(ctx, rpc.Peer{Node: id, Addr: addr})
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
 				c = c.with(reading)
+			}
+			if err == nil || api.CodeOf(err) == api.NotFound {
 				answers++
 			}
 		})

@@ -144,18 +144,26 @@ func TestTheQuickestReadingOfAMachineCounts(t *testing.T) {
 
 // withDates is threeNodes, on one other machine, which tell their date only after a silence.
 func withDates(t *testing.T, silence time.Duration, more ...func(*rpc.Node)) *job {
-	j, network, began := threeNodes(), new(memhttp.Network), time.Now()
-	var status api.Status
-	for id := range *j.nodes.Load() {
-		node := rpc.NewNode(nil)
-		node.Identify(1, id)
+	began := time.Now()
+	tellDate := func(node *rpc.Node) {
 		rpc.Handle(node, worker.Today, func(context.Context, rpc.None) (worker.WallClock, error) {
 			if time.Since(began) < silence {
 				return worker.WallClock{}, net.ErrClosed
 			}
 			return worker.WallClock{Date: clock.Today(), Machine: clock.ThisMachine() + 1, Boot: clock.Now().Add(day)}, nil
 		})
-		for _, handle := range more {
+	}
+	return withNodes(t, append([]func(*rpc.Node){tellDate}, more...)...)
+}
+
+// withNodes is threeNodes, which answer the calls that handlers give them.
+func withNodes(t *testing.T, handlers ...func(*rpc.Node)) *job {
+	j, network := threeNodes(), new(memhttp.Network)
+	var status api.Status
+	for id := range *j.nodes.Load() {
+		node := rpc.NewNode(nil)
+		node.Identify(1, id)
+		for _, handle := range handlers {
 			handle(node)
 		}
 		network.Serve(t, id.String()+":1", node)
@@ -175,6 +183,14 @@ func TestTheCommandsClockAloneGivesNoDate(t *testing.T) {
 		}
 		if c, err := withDates(t, time.Hour).readCalendar(t.Context()); err == nil {
 			t.Errorf("with no answer there are %d clocks", len(c))
+		}
+	})
+}
+
+func TestNodesThatLackTheCallForTheirDateAreNotWaitedFor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		if c, err := withNodes(t).readCalendar(t.Context()); err != nil || len(c) != 1 {
+			t.Errorf("there are %d clocks: %v", len(c), err)
 		}
 	})
 }
