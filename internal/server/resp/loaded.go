@@ -54,6 +54,14 @@ func scanOf(prefix string, limit uint32, flags wire.Flags) wire.Request {
 func (c *conn) askSystem(req wire.Request, wait time.Duration) (wire.Response, error) {
 	c.pipe.pause()
 	defer c.pipe.resume()
+	return c.callSystem(req, wait)
+}
+
+// callSystem makes a request for the command that is being read. The node may stand still between any two of those.
+func (c *conn) callSystem(req wire.Request, wait time.Duration) (wire.Response, error) {
+	if req.Op.Writes() && c.pipe.readerOutwaited() {
+		return wire.Response{}, errBehindPause
+	}
 	return c.server.callSystem(c.pipe.party(), req, wait)
 }
 
@@ -176,9 +184,7 @@ func (c *conn) flushScripts() error {
 	defer scripts.flush()
 	c.pipe.pause()
 	defer c.pipe.resume()
-	stored := shelf{server: c.server, ask: func(req wire.Request, wait time.Duration) (wire.Response, error) {
-		return c.server.callSystem(c.pipe.party(), req, wait)
-	}}
+	stored := shelf{server: c.server, ask: c.callSystem}
 	return c.server.unstored.flush(c.server.budget/2, func() error { return stored.flush(c.ctx) })
 }
 
@@ -215,6 +221,8 @@ func (c *conn) script(args [][]byte) *command {
 
 func (c *conn) replyToScript(args [][]byte) ([]byte, error) {
 	switch {
+	case c.access == ReadWrite && (is(args[0], "LOAD") || is(args[0], "FLUSH")) && c.pipe.readerOutwaited():
+		return nil, errBehindPause
 	case is(args[0], "LOAD") && len(args) == 2:
 		s, name, err := scripts.load(args[1], c.await)
 		if err == nil && c.access == ReadWrite {

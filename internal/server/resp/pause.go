@@ -25,6 +25,8 @@ const (
 	kernelTick = 10 * time.Millisecond
 
 	behindPause = "the node stood still while the command waited"
+
+	errBehindPause = refusal(tryAgain + " " + behindPause)
 )
 
 // A wait is a pause, as one connection met it.
@@ -139,3 +141,6 @@ func (p *pipeline) outwaited(c *command) bool {
 	w := p.wait.Load()
 	return w != nil && c.offset < w.arrived && (w.pause >= p.server.budget/2 || p.tcp.PeerClosed())
 }
+
+// readerOutwaited is outwaited for a command that the reader carries out before it submits the reply.
+func (p *pipeline) readerOutwaited() bool { return p.outwaited(&command{offset: p.offset.Load()}) }

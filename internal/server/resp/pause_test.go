@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/rawio"
+	"github.com/drover-kv/drover/internal/server/script"
 )
 
 // Real processes are paused in package e2e. Here the watch is made to find that time has passed.
@@ -136,4 +137,29 @@ func TestAConnectionThatOpensLateInAPauseHasMetAllOfIt(t *testing.T) {
 		close(opened)
 		c.expect("-TRYAGAIN")
 	}
+}
+
+func TestNoScriptIsFlushedOrLoadedAfterALongPause(t *testing.T) {
+	const source = "return 'loaded too late'"
+	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(encode("SCRIPT", "FLUSH") + encode("SCRIPT", "LOAD", source)) })
+	c.expect("-TRYAGAIN", "-TRYAGAIN")
+	c.script("EVALSHA " + script.Name(source) + " 0 => -NOSCRIPT\n" + loading(source) + "\nSCRIPT FLUSH => OK")
+}
+
+func TestAFlushOfScriptsEndsAtALongPause(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux is asked about a connection's state")
+	}
+	const source = "return 77"
+	c := open(t, func(d *frontend) {
+		d.fake.data[string(putOf([]byte(source)).Key)] = []byte(source)
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if req.Options.Has(wire.KeysOnly) {
+				d.wakeFrom(2 * time.Second)
+			}
+			return nil
+		}
+	}).dial()
+	c.script("SCRIPT FLUSH => -TRYAGAIN")
+	c.script("EVALSHA " + script.Name(source) + " 0 => 77")
 }
