@@ -233,3 +233,28 @@ func TestMultiPutSendsNoWaitingValueAfterAFailure(t *testing.T) {
 		}
 	})
 }
+
+func TestADeleteRangeThatEndsHalfwayKeepsItsCause(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		cluster, c := dial(t)
+		cluster.Split("m")
+		if err := c.MultiPut(t.Context(), pair("a", "1"), pair("z", "1")); err != nil {
+			t.Fatal(err)
+		}
+		cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			switch {
+			case call.Request.Op == wire.Commit:
+				call.Answer(wire.Response{Value: wire.AppendOutcome(nil, 0, wire.Outcome{})})
+			case string(call.Request.Key) == "m":
+				c.Close()
+			default:
+				return false
+			}
+			return true
+		})
+		deleted, err := c.DeleteRange(t.Context(), nil, nil)
+		if deleted != 1 || !errors.Is(err, client.ErrUnknown) || !errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrNotApplied) {
+			t.Errorf("it deleted %d keys: %v", deleted, err)
+		}
+	})
+}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,10 +83,15 @@ func (c *Client) MultiPut(ctx context.Context, pairs ...Pair) error {
 	case applied == 0:
 		return errs[0]
 	}
-	// The cause is not wrapped, because ErrNotApplied is true of its key but not of the whole call.
-	partial := fmt.Errorf("%w: %d of %d keys were set; one that was not: %v", ErrUnknown, applied, len(distinct), errs[0])
+	return halfway(ctx, fmt.Sprintf("%d of %d keys were set; one that was not: %v", applied, len(distinct), errs[0]), errs[0])
+}
+
+// halfway returns the error of a call that had changed some keys when a request of it failed. It wraps
+// that error's cause, but not the error, because ErrNotApplied is true of the request and not of the whole call.
+func halfway(ctx context.Context, text string, err error) error {
+	partial := fmt.Errorf("%w: %s", ErrUnknown, text)
 	for _, cause := range []error{context.DeadlineExceeded, context.Canceled, ErrClosed} {
-		if errors.Is(errs[0], cause) || errors.Is(ctx.Err(), cause) {
+		if errors.Is(err, cause) || errors.Is(ctx.Err(), cause) {
 			return fmt.Errorf("%w: %w", partial, cause)
 		}
 	}
@@ -174,8 +178,8 @@ func (c *Client) DeleteRange(ctx context.Context, start, end []byte) (deleted in
 		resp, _, err := c.do(ctx, req)
 		return resp, err
 	})
-	if deleted > 0 && errors.Is(err, ErrNotApplied) { // That is true of the last page, and not of the call.
-		err = fmt.Errorf("%w: %d keys were deleted, and then: %w", ErrUnknown, deleted, cmp.Or(ctx.Err(), errors.New(router.Reason(err))))
+	if deleted > 0 && errors.Is(err, ErrNotApplied) {
+		err = halfway(ctx, fmt.Sprintf("%d keys were deleted, and then: %s", deleted, router.Reason(err)), err)
 	}
 	return deleted, err
 }
