@@ -78,7 +78,7 @@ func takeCensus(ctx context.Context, env Env, self string, req api.RecoverReques
 	}
 	for _, id := range ids {
 		if !slices.Contains(c.survivorIDs(), id) {
-			return nil, api.Errorf(api.Refused, "%v answers other nodes, but not %s: mend the network between them", id, self)
+			return nil, c.errMissed(ctx, env, id, self, silent)
 		}
 	}
 	if len(c.survivors)+len(c.joining) == 0 {
@@ -152,6 +152,17 @@ func (c *census) askSilent(ctx context.Context, env Env, silent []string) error 
 		}
 	}
 	return err
+}
+
+// errMissed says why the census lacks a node that a survivor has reached at one of the silent addresses.
+func (c *census) errMissed(ctx context.Context, env Env, id ranges.NodeID, self string, silent []string) error {
+	joined := env.Each(len(silent), func(i int) error {
+		if hello, err := env.Hello(ctx, silent[i]); err == nil && hello.Cluster == c.Members.Cluster && hello.Node == id {
+			return errJoined(id)
+		}
+		return nil
+	})
+	return cmp.Or[error](joined, api.Errorf(api.Refused, "%v answers other nodes, but not %s: mend the network between them", id, self))
 }
 
 // checkNoneStarts fails, for the moment, if a store that has not answered is in the middle of joining. It is

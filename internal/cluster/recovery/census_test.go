@@ -249,3 +249,40 @@ func TestAStoreThatIsJustJoiningIsWaitedForAndNotCalledSilent(t *testing.T) {
 		}
 	}
 }
+
+// A lateNeighbour is a joiningNeighbour that has joined by the time that the survivors are asked to reach it.
+type lateNeighbour struct {
+	joiningNeighbour
+	joined *bool
+	cutOff bool // From the node that takes the census.
+}
+
+var helloOfNeighbour = coordinator.Hello{Cluster: 7, Node: 2, Token: 2}
+
+func (n lateNeighbour) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {
+	if n.cutOff {
+		return n.loneNode.Hello(ctx, addr)
+	} else if addr == "b" && *n.joined {
+		return helloOfNeighbour, nil
+	}
+	return n.joiningNeighbour.Hello(ctx, addr)
+}
+
+func (n lateNeighbour) Call(ctx context.Context, addr string, req Request, timeout time.Duration) ([]byte, error) {
+	if req.Method == methodReach.name {
+		*n.joined = true
+		return encode([]coordinator.Hello{helloOfNeighbour})
+	}
+	return n.joiningNeighbour.Call(ctx, addr, req, timeout)
+}
+
+func TestTheNetworkIsNotBlamedForANodeThatJoinsDuringTheCensus(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	for cutOff, want := range map[bool]api.Code{false: api.Unavailable, true: api.Refused} {
+		info := nodeInfo{Self: self, Members: membership.Alone(7, self).Next(), Addresses: []string{"b"}}
+		env := lateNeighbour{joiningNeighbour{loneNode{t: t, info: info}}, new(bool), cutOff}
+		if _, err := takeCensus(t.Context(), env, "a", api.RecoverRequest{}); api.CodeOf(err) != want {
+			t.Errorf("cut off: %v. The census ends in %v", cutOff, err)
+		}
+	}
+}
