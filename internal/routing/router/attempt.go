@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -27,8 +28,8 @@ func (a *attempt) Unanswered() {
 		c.mu.Unlock()
 		return
 	}
-	a.settled, c.refuser = true, a.target.node.id
-	c.retry(refusal{node: c.refuser, id: a.home.id, code: wire.Unknown}, true)
+	a.settled, c.refuser = true, refuser{node: a.target.node.id}
+	c.retry(refusal{node: c.refuser.node, id: a.home.id, code: wire.Unknown}, true)
 }
 
 // Answered implements transport.Waiter.
@@ -78,7 +79,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 		return
 	}
 	a.settled = true
-	c.refused(a.target.node, &resp, news)
+	c.refused(a.target, &resp, news)
 }
 
 // lostValue follows the news that the request has applied, and that its answer is gone. Unlocks.
@@ -98,9 +99,13 @@ func (a *attempt) lostValue() {
 }
 
 // refused decides what follows the latest attempt, which has brought no outcome. Unlocks.
-func (c *call) refused(by *node, resp *wire.Response, news bool) {
-	c.refuser = by.id
-	why := refusal{node: c.refuser, id: c.home.id, code: resp.Code, detail: resp.Detail}
+func (c *call) refused(by target, resp *wire.Response, news bool) {
+	var named ranges.NodeID // As the leader.
+	if resp.Code == wire.NotLeader && resp.Route != nil {
+		named = resp.Route.Leader
+	}
+	c.refuser = refuser{node: by.node.id, canForward: by.guess && !by.forward && named != 0 && named != by.node.id}
+	why := refusal{node: by.node.id, id: c.home.id, code: resp.Code, detail: resp.Detail}
 	if news {
 		c.hops = 0
 	}
@@ -118,7 +123,7 @@ func (c *call) refused(by *node, resp *wire.Response, news bool) {
 		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
 	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
 		c.retry(why, false)
-	case resp.Code == wire.NotLeader && resp.Route != nil && resp.Route.Leader == c.refuser:
+	case named == by.node.id:
 		c.retry(why, false) // The node has been elected, and is about to serve.
 	default:
 		c.retry(why, true)

@@ -49,7 +49,7 @@ func (b *booking) Answered(resp wire.Response) {
 		if resp.Code == wire.Overloaded {
 			c.home.noteOverload()
 		}
-		c.refused(b.target.node, &resp, false)
+		c.refused(b.target, &resp, false)
 	case !c.mayApply() && c.until.Sub(now) < min(now.Sub(b.sent), c.spare):
 		c.lastErr = errNoCredit
 		c.fail(context.DeadlineExceeded) // A write sent with no time for its answer would end as unknown.

@@ -35,7 +35,7 @@ func TestAnUnavailableRangeKeepsItsReserveWhoeverRefusesLast(t *testing.T) {
 		_, r := start(t, 3)
 		mustDo(t, r, increment("a"))
 		home, _ := r.table.find([]byte("a"), false)
-		from := home.choose(0)
+		from := home.choose(refuser{})
 		isLate := func(answers ...wire.Response) bool {
 			for _, resp := range answers {
 				home.learn(from, &resp)

@@ -170,9 +170,15 @@ type target struct {
 	forward bool
 }
 
-// choose picks the leader if it can be reached, and otherwise the next replica
-// after refuser that can.
-func (s *rangeState) choose(refuser ranges.NodeID) target {
+// A refuser is the last node that refused an attempt of a call, or did not answer it.
+type refuser struct {
+	node       ranges.NodeID
+	canForward bool // It follows a leader, and was not asked to forward.
+}
+
+// choose picks the leader if it can be reached, and otherwise the first replica in turn that can.
+// If none can, the range may have left them all, and is looked up.
+func (s *rangeState) choose(last refuser) target {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.leader != 0 {
@@ -181,23 +187,36 @@ func (s *rangeState) choose(refuser ranges.NodeID) target {
 		}
 	}
 	replicas := s.desc.Load().Replicas
-	on := func(node ranges.NodeID) int {
-		return slices.IndexFunc(replicas, func(r ranges.Replica) bool { return r.Node == node })
-	}
-	first := on(refuser) + 1
-	if first == 0 {
-		first = max(on(s.relay), 0)
-	}
+	first := s.firstInTurn(replicas, last)
 	for i := range replicas {
 		if t := s.reach(replicas[(first+i)%len(replicas)].Node); t.node != nil {
 			t.guess, t.forward = true, s.leader != 0
-			if now := clock.Now(); t.forward && t.conn != nil && refuser == 0 && now >= s.nextProbe {
+			if now := clock.Now(); t.forward && t.conn != nil && last.node == 0 && now >= s.nextProbe {
 				t.forward, s.nextProbe = false, now.Add(probeInterval)
 			}
 			return t
 		}
 	}
+	s.refresh(s.router.lookups.silent)
 	return target{}
+}
+
+// firstInTurn returns where, in the ring of replicas, to begin the search for one that stands in for the leader.
+func (s *rangeState) firstInTurn(replicas []ranges.Replica, last refuser) int {
+	on := func(node ranges.NodeID) int {
+		return slices.IndexFunc(replicas, func(r ranges.Replica) bool { return r.Node == node })
+	}
+	switch refused, relay := on(last.node), on(s.relay); {
+	case refused >= 0 && last.canForward:
+		return refused
+	case refused >= 0:
+		return refused + 1
+	case relay >= 0:
+		return relay
+	case s.leader != 0: // A node that cannot reach the leader cannot forward to it, so its own replica comes last.
+		return on(s.router.self) + 1
+	}
+	return 0
 }
 
 func (s *rangeState) reach(id ranges.NodeID) target {

@@ -72,7 +72,7 @@ func (a *clockAsk) conclude(resp *wire.Response, news bool) {
 	}
 	a.settled = true
 	if !resp.Code.Final() {
-		c.refused(a.target.node, resp, news)
+		c.refused(a.target, resp, news)
 		return
 	}
 	if resp.Code.Rejected() && c.chained == nil {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
@@ -124,4 +126,19 @@ func logHas(n *localcluster.Node, text string) error {
 		return fmt.Errorf("%v has not logged %q: %v", n, text, err)
 	}
 	return nil
+}
+
+func TestALargeTransactionIsRefusedForNodesThatHaveNone(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1, Binary: localtest.BinaryAt(t, release.Of(version.V0_2))})
+	db, err := client.Dial(testContext(t), []string{c.Node(0).Listen})
+	check(t, err)
+	defer db.Close()
+	large := client.If()
+	for i := range 5 {
+		large = large.Then(client.Put([]byte(key(i)), make([]byte, 1<<20)))
+	}
+	if _, err := db.Commit(testContext(t), large); !errors.Is(err, client.ErrUnsupported) {
+		t.Error(err)
+	}
 }
