@@ -91,7 +91,9 @@ func (c *Client) MultiPut(ctx context.Context, pairs ...Pair) error {
 func halfway(ctx context.Context, text string, err error) error {
 	partial := fmt.Errorf("%w: %s", ErrUnknown, text)
 	for _, cause := range []error{context.DeadlineExceeded, context.Canceled, ErrClosed} {
-		if errors.Is(err, cause) || errors.Is(ctx.Err(), cause) {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w%.0w", partial, cause) // The text names it already.
+		} else if errors.Is(ctx.Err(), cause) {
 			return fmt.Errorf("%w: %w", partial, cause)
 		}
 	}
