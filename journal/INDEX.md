@@ -235,6 +235,7 @@ Written by `go run ./tools/journal`.
 - [A key that a read had found expired came back](bugs/an-expired-key-comes-back.md)
 - [A `SET` ended as `UNKNOWN` although a later command of its key had been answered](bugs/applied-write-ends-unknown.md)
 - [A backup or a restore could go by the command's clock alone](bugs/backup-goes-by-one-clock.md)
+- [The command could neither take nor check a backup with nodes of 0.2.0](bugs/backup-waits-for-dates-of-old-nodes.md)
 - [A backup does not give up on storage that hangs](bugs/backup-waits-for-hung-storage.md)
 - [One bad block of records costs every replica that has records in it](bugs/bad-block-of-records.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bugs/bad-log-record-costs-the-store.md)
@@ -290,6 +291,7 @@ Written by `go run ./tools/journal`.
 - [`KEYS` with a costly pattern keeps other clients out](bugs/costly-patterns.md)
 - [After a salvage on a full disk, deletes free nothing](bugs/cramped-salvage-frees-nothing.md)
 - [Two nodes that dialed each other at once could stay apart for good](bugs/crossed-dials-never-connect.md)
+- [With one link cut, each call across it took half a second](bugs/cut-link-costs-half-a-second.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bugs/damaged-node-is-called-empty.md)
 - [One bad byte in `trusted.json` made `status` say that confirmed writes may be lost](bugs/damaged-record-of-trust-raises-a-false-alarm.md)
@@ -309,6 +311,7 @@ Written by `go run ./tools/journal`.
 - [A full leader that heard too little kept its range, and refused every write](bugs/deaf-full-leader-keeps-its-range.md)
 - [A leader that was heard, but could not hear, kept its range silent](bugs/deaf-leader-holds-its-followers.md)
 - [A script that passed the limit on calls kept half of its writes](bugs/deep-script-keeps-its-writes.md)
+- [The error of `DeleteRange` was not `ErrClosed` after `Close`](bugs/deleterange-drops-its-cause.md)
 - [Deleting small values from a full disk wedges it for good](bugs/deletes-wedge-a-full-disk.md)
 - [`FLUSHDB` and `DELRANGE` deleted what their client wrote after it had left](bugs/deletion-outlives-its-client.md)
 - [Several `FLUSHDB`s or `DELRANGE`s at once crawled](bugs/deletions-of-one-span-crawl.md)
@@ -400,6 +403,7 @@ Written by `go run ./tools/journal`.
 - [A command that had returned was carried out again, and undid the next one](bugs/held-up-call-undoes-a-later-one.md)
 - [A stranger's hoarded handshakes stop a node](bugs/hoarded-handshakes.md)
 - [The hot range goes to a weak node, and stays](bugs/hot-range-goes-to-a-weak-node.md)
+- [An idle Go client lost its cluster when its nodes were drained quickly](bugs/idle-client-is-lost-by-a-quick-drain.md)
 - [After crashes of nodes, an idle Go client could miss the replacement of all nodes](bugs/idle-client-misses-new-nodes.md)
 - [Idle Go clients beyond the nodes' limits evicted other connections without end](bugs/idle-clients-evict-each-other.md)
 - [An idle Redis connection kept its last command in memory](bugs/idle-connection-keeps-its-command.md)
@@ -423,6 +427,7 @@ Written by `go run ./tools/journal`.
 - [Keys that `recover` left unavailable were shown nowhere](bugs/keys-without-a-range-are-not-shown.md)
 - [A password that lapsed amid a pipeline made redis-py send all of it again](bugs/lapsed-password-makes-redis-py-resend.md)
 - [After a password's lapse, a connection with only large commands stayed refused](bugs/large-commands-stay-refused-after-a-lapse.md)
+- [A large `Commit` to nodes of 0.2.0 ended as `ErrUnknown`](bugs/large-commit-to-old-nodes-is-unknown.md)
 - [A report that was too large for its link was sent again for ever](bugs/large-report-is-sent-for-ever.md)
 - [A hundred writers of large values get nothing served, and exhaust a small node](bugs/large-values-collapse.md)
 - [Writers of large values starved a client with small ones](bugs/large-writers-starve-a-light-client.md)
@@ -550,6 +555,7 @@ Written by `go run ./tools/journal`.
 - [After an interrupted `recover --allow-empty`, the record said that nothing became empty](bugs/record-hides-an-emptied-span.md)
 - [`drover recover` cannot read a replica whose records are damaged](bugs/records-without-a-copy.md)
 - [After an interrupted recovery, the same command left the empty ranges down](bugs/recover-again-finds-no-copy.md)
+- [`recover` blamed a sound network if a wiped node joined during its census](bugs/recover-blames-the-network-for-a-join.md)
 - [`recover` called a node silent that was in the middle of joining](bugs/recover-calls-a-joining-node-silent.md)
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bugs/recover-cannot-find-an-unknown-survivor.md)
 - [A recovery had no note for nearly all of the transactions that it tore](bugs/recover-cannot-name-every-torn-transaction.md)
@@ -713,11 +719,13 @@ Written by `go run ./tools/journal`.
 - [Voters whose votes were slow took each other's terms for ever](bugs/voters-outwait-each-other.md)
 - [Voters waited for a candidate that did not hear their votes](bugs/voters-wait-for-a-deaf-candidate.md)
 - [`wait` returned at once after `set replicas 5`](bugs/wait-misses-a-new-number-of-replicas.md)
+- [`Warm` kept stale routes, and a reader then needed 35 ms for each range](bugs/warm-keeps-stale-routes.md)
 - [Warming the cache restarted two damaged nodes together](bugs/warming-restarts-damaged-nodes-together.md)
 - [`WATCH` counted a key again each time](bugs/watch-counts-repeats.md)
 - [WATCH missed a key that one script created and deleted](bugs/watch-misses-a-key-that-came-and-went.md)
 - [A script that reads five values starves behind other scripts on its first key](bugs/weighing-starves-a-script.md)
 - [An old disk serves although a peer that saw it is up](bugs/witness-is-not-asked.md)
+- [A node that woke from a pause ran a `SCRIPT FLUSH` whose client had left](bugs/woken-node-flushes-scripts.md)
 - [A planner that woke from a pause called a sick cluster healthy](bugs/woken-planner-calls-healthy.md)
 - [A Redis write behind a doubt could take 5 s](bugs/write-behind-a-doubt-gets-more-time.md)
 - [A Redis write behind an unknown one ended as unknown too, long after the majority was lost](bugs/write-behind-a-doubt-is-unknown.md)
