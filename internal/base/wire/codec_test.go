@@ -240,7 +240,6 @@ func TestMessagesThatNoPeerSendsAreRefused(t *testing.T) {
 		"future entry":     func(m *Message) { *m.Raft.Entries[1].Term++ },
 		"falling terms":    func(m *Message) { *m.Raft.Entries[1].Term-- },
 		"another's proof":  func(m *Message) { m.Kind, m.Desc = KindRemoved, ranges.InitialDescriptor(10, 1) },
-		"invalid forward":  func(m *Message) { m.Kind, m.Forward = KindForward, &Forward{Request: &Request{Op: Put, Range: 9}} },
 	} {
 		m := appendMessage(2)
 		spoil(&m)

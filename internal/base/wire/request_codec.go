@@ -48,7 +48,9 @@ func (p *Response) Clone() Response {
 
 // CheckSizes is the part of Validate that does not depend on routing: it checks
 // the op and its options, and the lengths of keys and values.
-func (q *Request) CheckSizes() error {
+func (q *Request) CheckSizes() error { return q.checkSizes(false) }
+
+func (q *Request) checkSizes(forwarded bool) error {
 	keyLimit := MaxKeyBytes
 	if q.Op == Scan || q.Op == SetGate || q.Op == Merge || q.Op.Unlocks() {
 		keyLimit = MaxBoundBytes
@@ -59,7 +61,7 @@ func (q *Request) CheckSizes() error {
 	case key > keyLimit:
 		return fmt.Errorf("key of %d bytes is over the limit of %d", key, MaxKeyBytes)
 	case q.Op == Commit:
-		return cmp.Or(q.Options.check(q.Op), q.checkCommit())
+		return cmp.Or(q.Options.check(q.Op), q.checkCommit(forwarded))
 	case value > MaxTransactionBytes && q.Op == Evaluate:
 		return fmt.Errorf("program of %d bytes is over the limit of %d", value, MaxTransactionBytes)
 	case value > MaxValueBytes && q.Op != Prepare && q.Op != Merge && q.Op != Evaluate:
@@ -71,7 +73,12 @@ func (q *Request) CheckSizes() error {
 }
 
 // Validate reports why a store must not be given q, if it must not.
-func (q *Request) Validate() error {
+func (q *Request) Validate() error { return q.validate(false) }
+
+// ValidateForwarded is Validate for a request from another node's store. That node may have made it, and so have given it anchors.
+func (q *Request) ValidateForwarded() error { return q.validate(true) }
+
+func (q *Request) validate(forwarded bool) error {
 	switch {
 	case q.Range == 0:
 		return errors.New("request names no range")
@@ -84,7 +91,7 @@ func (q *Request) Validate() error {
 	case q.Unanswered > 0 && q.Options.KeepsLong():
 		return errors.New("only the head of a chain may have a long value kept")
 	}
-	return q.CheckSizes()
+	return q.checkSizes(forwarded)
 }
 
 func (op Op) hasValue() bool {

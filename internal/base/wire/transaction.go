@@ -199,11 +199,13 @@ func (q *Request) OnlyReads() bool {
 }
 
 // checkCommit is CheckSizes for the Value of a Commit.
-func (q *Request) checkCommit() error {
+func (q *Request) checkCommit(forwarded bool) error {
 	r := codec.NewReader(q.Value)
 	t := ReadTransaction(r)
 	if r.Close() != nil || len(t.Conditions)+len(t.Steps) == 0 {
 		return errors.New("the transaction is empty or malformed")
+	} else if forwarded {
+		return t.Check()
 	}
 	return cmp.Or(t.RefuseAnchors(), t.Check())
 }

@@ -36,6 +36,8 @@ type lone struct {
 	cached    bool   // The engine has its keys in memory.
 	afterWork func() // Between a job and the news of it.
 
+	answer *wire.Response // The latest to a forward.
+
 	call func(wire.Request, func(wire.Response)) // Takes what ranges say to each other. If it is nil, that is lost.
 }
 
@@ -56,7 +58,11 @@ func (l *lone) must(err error) {
 
 func (l *lone) Now() clock.Time                 { return l.now }
 func (*lone) Notify(replica.Event)              {}
-func (*lone) Send(ranges.NodeID, *wire.Message) {}
+func (l *lone) Send(_ ranges.NodeID, m *wire.Message) {
+	if m.Kind == wire.KindAnswer {
+		l.answer = m.Forward.Response
+	}
+}
 
 func (*lone) Narrow(ranges.NodeID, bool) {}
 

@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/identity"
 )
@@ -236,6 +237,17 @@ func (n *Node) Crashed() error {
 		}
 	}
 	return fmt.Errorf("%v: %w: %s", n, p.err, n.LastWords())
+}
+
+// Misread returns an error if the node has ever dropped a link because it could not read another's message.
+func (n *Node) Misread() error {
+	log, _ := os.ReadFile(n.LogFile) // A node that has never run has none.
+	for line := range bytes.Lines(log) {
+		if bytes.Contains(line, []byte(`msg="dropped a connection" peer=`)) && bytes.Contains(line, []byte(codec.ErrMalformed.Error())) {
+			return fmt.Errorf("%v: %s", n, bytes.TrimSpace(line))
+		}
+	}
+	return nil
 }
 
 // LastWords returns the line of the log that best says why the node ended.

@@ -168,6 +168,9 @@ func finish(t testing.TB, c *localcluster.Cluster) {
 		if err := n.Crashed(); err != nil {
 			t.Error(err)
 		}
+		if err := n.Misread(); err != nil {
+			t.Error(err)
+		}
 	}
 	for _, n := range c.Nodes() {
 		if log, err := os.ReadFile(n.LogFile); err == nil && t.Failed() {
