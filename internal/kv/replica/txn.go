@@ -130,7 +130,7 @@ func (h *txnHost) offer(c call, takes func(txn.Call) bool) bool {
 }
 
 // queue puts the desk's calls at the heads of the replica's queues. They have been admitted before, or hold locks.
-// A write keeps its mark. If each had to wait there for a new witness, a stream of them would keep the queue shut.
+// Each keeps its mark. If it had to wait there for new heartbeats, a stream of them would keep the queue shut.
 func (h *txnHost) queue(calls []txn.Call) {
 	if len(calls) == 0 {
 		return
@@ -141,7 +141,7 @@ func (h *txnHost) queue(calls []txn.Call) {
 	for _, from := range calls {
 		c := call{req: from.Req, reply: from.Reply, arrived: h.env.Now(), mark: from.Mark, waited: from.Waited, own: from.Own, saw: from.Saw}
 		q := cs.queueOf(c)
-		if q == &cs.reads || mutant.On("returning-write-needs-a-new-witness") {
+		if q == &cs.reads && mutant.On("returning-read-is-confirmed-again") || q == &cs.writes && mutant.On("returning-write-needs-a-new-witness") {
 			c.mark = h.Peers.Mark()
 		}
 		q.calls = append(q.calls, c)

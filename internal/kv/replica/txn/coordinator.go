@@ -38,11 +38,13 @@ type coordinator struct {
 	undecided []*attempt // Their Decides are in the log, and their clients have been told that the outcome is unknown.
 
 	absent absentees
+	runs   map[wire.WriteID]*run // Those that a retry may wait for. See retry.go.
 }
 
 // A run is a Commit, over all its attempts.
 type run struct {
 	call   Call
+	retry  *Call // The same Commit again, if one is waiting.
 	all    part
 	until  clock.Time
 	probed bool // All its ranges have answered.
@@ -82,6 +84,9 @@ type attempt struct {
 }
 
 func (co *coordinator) begin(c Call) {
+	if co.holdsRetry(c) {
+		return
+	}
 	// A refusal must reach the client before its deadline, or it could not know that nothing was applied.
 	now := co.Now()
 	r := &run{call: c, all: sorted(intent.PartOf(wire.Commit, c.Req.Value).Part), until: now.Add(min(maxRun, c.Req.Deadline.Sub(now)/4*3))}
@@ -89,6 +94,7 @@ func (co *coordinator) begin(c Call) {
 		co.host.Answer(c, refusal(cluster.Require(version.Slices, "a slice of a value").Error())) // This node may have yet to hear of the upgrade.
 		return
 	}
+	co.enroll(r)
 	co.weigh(r)
 }
 
@@ -239,7 +245,7 @@ func (co *coordinator) lose(a *attempt, why string) {
 
 func (co *coordinator) giveUp(a *attempt, resp wire.Response) {
 	co.end(a)
-	co.host.Answer(a.call, resp)
+	co.finish(a.run, resp)
 }
 
 // decide logs the outcome, under the client's ID. A condition that has failed is logged too, so that no retry can succeed after it.
@@ -284,7 +290,7 @@ func (co *coordinator) conclude(a *attempt, resp wire.Response) {
 	default:
 		co.end(a)
 	}
-	co.host.Answer(a.call, resp)
+	co.finish(a.run, resp)
 }
 
 // settle ends the undecided attempts whose Decides have been applied.
@@ -344,6 +350,7 @@ func (co *coordinator) close() {
 		co.end(a)
 		co.queued = append(co.queued, a.call)
 	}
+	co.handBackRetries()
 }
 
 // answer answers a wire.Ask. It needs no lease. This leader has applied an entry of its own term, and so every Decide

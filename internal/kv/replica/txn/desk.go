@@ -4,6 +4,7 @@
 //	desk.go         what the replica calls, and what it must provide
 //	coordinator.go  the home: from a client's Commit to its Decide; parts.go divides it among ranges, and stride.go follows a conflict
 //	weigh.go        what a Commit will cost, before it locks anything
+//	retry.go        a Commit that comes again while it is being carried out
 //	resolver.go     how the decision reaches every intent, whoever dies meanwhile
 //	waiting.go      calls that meet a locked key; reserve.go keeps keys for a script's next try
 //	watch.go        whether a key has changed, without a version in the data; lookback.go, under an earlier leader
@@ -116,7 +117,7 @@ func (o *office) submit(req *wire.Request, mark clock.Time, reply func(wire.Resp
 func NewDesk(l *view.Leader, host Host, node *Shared) *Desk {
 	d := &Desk{office: office{Leader: l, host: host, node: node}}
 	d.resolver = resolver{office: &d.office}
-	d.coordinator = coordinator{office: &d.office, resolver: &d.resolver, waiting: &d.waiting, open: map[uint64]*attempt{}, absent: absentees{}}
+	d.coordinator = coordinator{office: &d.office, resolver: &d.resolver, waiting: &d.waiting, open: map[uint64]*attempt{}, absent: absentees{}, runs: map[wire.WriteID]*run{}}
 	d.waiting = waiting{office: &d.office, resolver: &d.resolver, reserved: map[string]reservation{}, looks: map[look]bool{}}
 	return d
 }

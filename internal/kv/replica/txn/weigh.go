@@ -89,7 +89,7 @@ func (co *coordinator) sendWeighs(w *weighing) {
 func (co *coordinator) hearLengths(w *weighing, sent []statemachine.Use, resp *wire.Response) {
 	end := func(resp wire.Response) {
 		w.ended = true
-		co.host.Answer(w.call, resp)
+		co.finish(w.run, resp)
 	}
 	lengths, ok := intent.DecodeLengths(resp.Value)
 	if resp.Code != wire.OK || !ok || len(lengths) > len(sent) {
