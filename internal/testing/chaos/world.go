@@ -70,6 +70,11 @@ func newWorld(opts Options, dir string) (w *world, err error) {
 }
 
 func (w *world) close() error {
+	for _, n := range w.cluster.Nodes() {
+		if err := n.Misread(); err != nil {
+			w.violate(Survives, w.now(), "%v", err)
+		}
+	}
 	err := w.cluster.Close()
 	for _, proxy := range w.proxies {
 		proxy.Close()
