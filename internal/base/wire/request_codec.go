@@ -141,7 +141,7 @@ func (q *Request) Append(b []byte) []byte {
 		b = codec.AppendUint(b, uint64(q.Stamp.Milliseconds()))
 	}
 	if (q.Op == Commit || q.Op == Evaluate) && (len(q.Value) == 0 || len(q.Value) > longestInSection) {
-		return codec.AppendBytes(codec.EndSection(codec.AppendBytes(b, ""), start), q.Value)
+		return codec.AppendBytes(codec.EndSection(q.appendRoom(codec.AppendBytes(b, "")), start), q.Value)
 	}
 	if q.Op.hasValue() {
 		b = codec.AppendBytes(b, q.Value)
@@ -153,8 +153,17 @@ func (q *Request) Append(b []byte) []byte {
 		b = codec.AppendBytes(b, q.Expected)
 	case Increment, SetGate:
 		b = codec.AppendInt(b, q.Delta)
+	case Commit:
+		b = q.appendRoom(b)
 	}
 	return codec.EndSection(b, start)
+}
+
+func (q *Request) appendRoom(b []byte) []byte {
+	if q.Op == Commit && q.Delta != 0 {
+		return codec.AppendInt(b, q.Delta)
+	}
+	return b
 }
 
 // ReadRequest reads a request, whose slices alias the input. It is left to
@@ -193,6 +202,9 @@ func ReadRequest(outer *codec.Reader) Request {
 	case Commit, Evaluate:
 		if q.Value == nil {
 			q.Value = readBytes(outer)
+		}
+		if q.Op == Commit && r.More() {
+			q.Delta = r.Int()
 		}
 	}
 	if r.Err() != nil {

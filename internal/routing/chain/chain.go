@@ -240,6 +240,7 @@ func (ch *Chain) Hear(a Attempt, resp *wire.Response) (headFailed bool) {
 		c.moved = true
 	case code != wire.Unknown && c.stage == linked:
 		c.open--
+		c.makeRoomFor(resp.RoomNeeded())
 	}
 	if a.number != c.attempts || c.failed || ch.awaitsResend(c) {
 		return false

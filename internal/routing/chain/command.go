@@ -14,15 +14,15 @@ type Receiver interface {
 	Receive(wire.Response, error)
 }
 
-// A Keeper is the Receiver of a command that has Options.Room.
+// A Keeper is the Receiver of a command that has Options.Room, or of a Commit.
 type Keeper interface {
-	// MakeRoom reports whether the receiver can hold an old value of so many bytes until the command
+	// MakeRoom reports whether the receiver can hold a value of so many bytes until the command
 	// has ended, in place of any that it has made room for before. It must not block, or use the chain.
 	MakeRoom(bytes int) bool
 }
 
 // A Command is one read or write of a chain's key. Its owner sets the exported fields,
-// pushes it once, and then leaves all but Held alone until it has ended. The chain may change Options.Room and Options.Seen.
+// pushes it once, and then leaves all but Held alone until it has ended. The chain may change Options.Room, Options.Seen and a Commit's Delta.
 type Command struct {
 	Key, Value, Expected []byte // As in wire.Request.
 	Delta                int64

@@ -49,5 +49,12 @@ func (c *Command) prepareFor(value []byte) bool {
 	return keeper.MakeRoom(int(c.Options.Room))
 }
 
+// makeRoomFor follows wire.NeedsRoom. If the receiver has none yet, the next attempt is refused in the same way.
+func (c *Command) makeRoomFor(bytes int64) {
+	if keeper, ok := c.To.(Keeper); ok && c.Op == wire.Commit && bytes > c.Delta && keeper.MakeRoom(int(bytes)) {
+		c.Delta = bytes
+	}
+}
+
 // LacksRoom reports whether Collect has found that the head cannot be given its old value. Nothing in the chain has applied.
 func (ch *Chain) LacksRoom() bool { return ch.lacksRoom }

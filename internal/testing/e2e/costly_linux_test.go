@@ -18,7 +18,6 @@ import (
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/server/resp"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
@@ -228,15 +227,22 @@ func expectAnswers(t *testing.T, db *client.Client, key string) (stop func()) {
 
 func TestTransactionsWithLongRepliesAreServedOrRefused(t *testing.T) {
 	needsCores(t, 4)
-	if knownbug.Expect(t, "long-replies-end-transactions-unknown", "commands ended as UNKNOWN") {
-		return
-	}
 	c := start(t, localcluster.Options{Dir: localtest.MemoryDir(t), Flags: []string{"--memory", "256MiB"}})
 	db := c.dial(c.Nodes()...)
 	eventually(t, func() error { return db.Put(testContext(t), []byte(costlyKey(1)), make([]byte, costlyBytes)) })
 	for _, n := range c.Nodes() {
-		if errs := (costlyRequest{"transactions", "getex", "one"}).send(t, n); errs["UNKNOWN"] > 0 {
-			t.Fatalf("%d commands ended as UNKNOWN", errs["UNKNOWN"])
+		for _, form := range []string{"transactions", "quartets"} {
+			errs := costlyRequest{form, "getex", "one"}.send(t, n)
+			t.Logf("%s through %v had the errors %v", form, n, errs)
+			if errs["UNKNOWN"] > 0 {
+				t.Errorf("%d commands ended as UNKNOWN", errs["UNKNOWN"])
+			}
 		}
+		eventually(t, func() error { // Alone, the longest has room.
+			if errs := (costlyRequest{"largest", "getex", "one"}).send(t, n); len(errs) > 0 {
+				return fmt.Errorf("it had the errors %v", errs)
+			}
+			return nil
+		})
 	}
 }

@@ -264,7 +264,7 @@ func (co *coordinator) decide(a *attempt) {
 	}
 	d.Part.Tentative = a.all.Tentative
 	req := *a.call.Req
-	req.Op, req.Value, req.Options = wire.Decide, d.Encode(), wire.Options{}
+	req.Op, req.Value, req.Options, req.Delta = wire.Decide, d.Encode(), wire.Options{}, 0
 	co.submit(&req, a.call.Mark, func(resp wire.Response) { co.conclude(a, resp) })
 }
 

@@ -121,6 +121,8 @@ func (co *coordinator) hearLengths(w *weighing, sent []statemachine.Use, resp *w
 		co.sendWeighs(w)
 	case w.weight > view.MaxEntryBytes && !w.calledRoll && co.callRoll(w):
 		co.sendWeighs(w)
+	case w.lacksRoom():
+		end(wire.NeedsRoom(w.answerBytes()))
 	case w.weight <= view.MaxEntryBytes || co.node.weighed.admit(&w.call, w.weight, co.node.MaxBytes/homesShare):
 		if w.weight <= rewrite.MaxStepBytes {
 			w.all.stored = nil // One entry can take that, and more parts would mean more locks.
@@ -129,6 +131,15 @@ func (co *coordinator) hearLengths(w *weighing, sent []statemachine.Use, resp *w
 	default:
 		end(wire.ShortForTransactions.Refusal()) // Its node's ledger keeps it, and submits it again.
 	}
+}
+
+func (w *weighing) answerBytes() int64 { return w.read + int64(len(w.all.Steps))*wire.OutcomeHeadBytes }
+
+// lacksRoom reports whether a port could have to drop an answer that no retry would bring again.
+// Values that keep growing must not keep the Commit out, so it leaves some excess to the ports' reserves.
+func (w *weighing) lacksRoom() bool {
+	req := w.call.Req
+	return w.read > maxKeptBytes && req.AnswerRoom() < w.read/2 && req.Options.Has(wire.PastGate) && w.all.Changes()
 }
 
 // callRoll adds a key of each other range that w has not heard from, and reports whether there is any. So a Commit
