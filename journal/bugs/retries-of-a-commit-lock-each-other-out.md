@@ -6,7 +6,7 @@
 
 **Cause.** A client sends a Commit again if its answer is late, and the home began a new run for each. Those met each other's locks, began again in order, and so took longer still, which brought more retries.
 
-**Fix.** A retry waits for the run that is under way, and shares its outcome. If that is refused or unknown, the retry has its own turn. Only the latest retry waits.
+**Fix.** A retry waits for the run that is under way, and shares its outcome. If that is refused or unknown, the retry is refused. At first it then ran by itself, which could have left it unanswered for two runs. Only the latest retry waits.
 A program's Commit is left out, since its ID comes again with each new try. Its retries already wait in the runner's queue.
 
 **Cost.** A retry no longer overtakes a run whose Prepare was lost. The home sends that again itself, and gives up after 2 s.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
@@ -147,7 +146,7 @@ func (h *txnHost) queue(calls []txn.Call) {
 		q.calls = append(q.calls, c)
 		cs.count(q, c, c.bytes())
 	}
-	cs.reads.calls, cs.writes.calls = slices.Concat(cs.reads.calls, reads), slices.Concat(cs.writes.calls, writes)
+	cs.reads.calls, cs.writes.calls = ahead(cs.reads.calls, reads), ahead(cs.writes.calls, writes)
 }
 
 // drive comes before a leader serves its queues.

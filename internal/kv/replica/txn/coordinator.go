@@ -349,8 +349,8 @@ func (co *coordinator) close() {
 	for _, a := range co.voting() {
 		co.end(a)
 		co.queued = append(co.queued, a.call)
+		co.answerRetry(a.run, refusal(underWayDetail))
 	}
-	co.handBackRetries()
 }
 
 // answer answers a wire.Ask. It needs no lease. This leader has applied an entry of its own term, and so every Decide

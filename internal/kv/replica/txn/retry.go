@@ -2,9 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -26,36 +23,28 @@ func (co *coordinator) holdsRetry(c Call) bool {
 	if r == nil || !bytes.Equal(r.call.Req.Value, c.Req.Value) {
 		return false
 	}
-	if r.retry != nil {
-		co.host.Answer(*r.retry, refusal("an earlier attempt at the transaction is under way"))
-	}
+	co.answerRetry(r, refusal(underWayDetail))
 	r.retry = &c
 	return true
 }
 
-// finish answers r. An outcome is also that of its retry, which otherwise has its own turn.
+const underWayDetail = "an earlier attempt at the transaction was under way"
+
+// finish answers r. Its retry shares an outcome. Otherwise that is refused, so that it waits no longer than one run takes.
 func (co *coordinator) finish(r *run, resp wire.Response) {
 	if id := r.call.Req.ID; co.runs[id] == r {
 		delete(co.runs, id)
 	}
 	co.host.Answer(r.call, resp)
-	if r.retry != nil && (resp.Code == wire.OK || resp.Code == wire.No) {
-		co.host.Answer(*r.retry, resp)
-	} else if r.retry != nil {
-		co.queued = append(co.queued, *r.retry)
-		co.host.Wake()
+	if resp.Code != wire.OK && resp.Code != wire.No && resp.Code != wire.Locked {
+		resp = refusal(underWayDetail)
 	}
+	co.answerRetry(r, resp)
 }
 
-// handBackRetries follows the end of the leadership.
-func (co *coordinator) handBackRetries() {
-	byID := func(a, b wire.WriteID) int {
-		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Seq, b.Seq))
+func (co *coordinator) answerRetry(r *run, resp wire.Response) {
+	if retry := r.retry; retry != nil {
+		r.retry = nil
+		co.host.Answer(*retry, resp)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(co.runs), byID) {
-		if r := co.runs[id]; r.retry != nil {
-			co.queued, r.retry = append(co.queued, *r.retry), nil
-		}
-	}
-	clear(co.runs)
 }
