@@ -7,10 +7,18 @@ Status: open.
 **How it shows.** Thirty-four connections each send a `MULTI` with ten `GETEX`s of one value of 1 MB, to nodes of 256 MiB. From 4 to 15 end as `UNKNOWN`, with no fault.
 Of 308 with a `SET` and 30 `GET`s, from 100 connections, 67 did. No node passed its memory.
 
-**Cause.** Nothing sets room aside for a Commit's answer. If the leader's port has none once the transaction has committed, it drops the answer, and the session has kept only 64 KiB for a retry. The Redis port drops it in the same way.
+**Cause.** Nothing set room aside for a Commit's answer. If the leader's port has none once the transaction has committed, it drops the answer, and the session has kept only 64 KiB for a retry. The Redis port drops it in the same way.
 
-**What was tried.** Nothing was built. [Slices](slices-of-a-value-stall-other-ranges.md) no longer make such answers.
+**The options.** [Slices](slices-of-a-value-stall-other-ranges.md) no longer make such answers.
 `quota.Promises` does this for `GETDEL`, by a guess that begins at 1 MiB for each connection. With that guess for each step, one `MULTI` of twenty short `GET`s that waits for a lost range would take all of a small node's promises.
 The home knows the true length once it has weighed the transaction. It would have to tell both ports before it locks anything, which needs a new answer in the protocol.
 
-**Test.** `TestTransactionsWithLongRepliesAreServedOrRefused`, which is expected to fail.
+**What is mended.** That answer is `wire.NeedsRoom`. The Redis port promises the length and sends the Commit again, and the leader's port promises it too. Both only promise: on one node, bytes that the first held would keep out the second.
+The length travels in a field of its own, since `Options.Room` would also have taken room in sessions and skewed the guesses for `GETDEL`. Any other transaction's answer may now use the reserve.
+In one run, none of three times 34 such `MULTI`s ended as `UNKNOWN`. From 9 to 15 were served, and the others refused.
+
+**Cost.** An `EXEC` that writes, is weighed and returns over 64 KiB takes one more attempt.
+
+**What is left.** Scripts, the Go client's transactions and those with up to four values have only the reserve. No test shows that it runs out for them.
+
+**Test.** `TestTransactionsWithLongRepliesAreServedOrRefused`, for what is mended.

@@ -56,8 +56,8 @@ func (l *lone) must(err error) {
 	}
 }
 
-func (l *lone) Now() clock.Time                 { return l.now }
-func (*lone) Notify(replica.Event)              {}
+func (l *lone) Now() clock.Time    { return l.now }
+func (*lone) Notify(replica.Event) {}
 func (l *lone) Send(_ ranges.NodeID, m *wire.Message) {
 	if m.Kind == wire.KindAnswer {
 		l.answer = m.Forward.Response
