@@ -212,7 +212,6 @@ Written by `go run ./tools/journal`.
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [Renames add to a key's time while no process sees the key twice](bugs/renames-by-strangers-add-up.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
-- [A script that changes two busy keys can fail, and holds up others](bugs/script-on-two-busy-keys-fails.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
@@ -372,6 +371,7 @@ Written by `go run ./tools/journal`.
 - [The only log with the lost writes is overwritten, and nobody is told](bugs/forked-log-is-overwritten.md)
 - [A former leader's slow snapshot holds up the one that the range needs](bugs/former-leader-holds-up-a-rescue.md)
 - [A forwarded write that died with its connection waited out a second](bugs/forward-outlives-its-connection.md)
+- [A forwarded `RENAME` never applied, and broke the link between two nodes](bugs/forwarded-rename-drops-a-link.md)
 - [A key expired early after its leader was frozen, and all machines had rebooted](bugs/frozen-leader-and-a-reboot-expire-early.md)
 - [A write applied twice if a frozen node's peers had been replaced](bugs/frozen-node-outlives-its-peers.md)
 - [A write applied twice if a frozen node's witnesses had restarted](bugs/frozen-node-outlives-its-witnesses.md)
@@ -549,6 +549,7 @@ Written by `go run ./tools/journal`.
 - [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bugs/put-off-snapshot-waits-to-be-asked.md)
 - [A quota that ran out at Pebble's manifest ended the process](bugs/quota-at-a-manifest-ends-the-process.md)
 - [After an unknown `EXEC`, redis-py 4 read that it had not applied, and then it applied](bugs/read-passes-an-unknown-exec.md)
+- [Reads of keys that nobody locked waited for the locks of other keys](bugs/reads-wait-for-other-keys-locks.md)
 - [`/readyz` passed on a node that was far behind](bugs/ready-before-catching-up.md)
 - [On a copied directory, a range that splits from a rebuilt one never serves](bugs/rebuilt-range-splits-on-a-copy.md)
 - [Once, a rebuilt span lacked more writes than the check allows](bugs/rebuilt-span-lacked-two-seconds.md)
@@ -596,6 +597,7 @@ Written by `go run ./tools/journal`.
 - [An `MGET` within a script or `MULTI` took a node far past its memory](bugs/reply-within-a-script-passes-the-memory.md)
 - [A report on which the planner panicked would have been sent for ever](bugs/report-that-panics-is-repeated.md)
 - [Reports that had shrunk never grew again if every answer was slow](bugs/reports-stay-small.md)
+- [A leader that could not commit left a write unanswered behind its own Resolves](bugs/resolves-keep-a-write-unanswered.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on](bugs/restart-forgets-a-jammed-link.md)
 - [A restore that was run again after a recovery exited with 0, and lacked keys](bugs/restore-ends-well-after-a-recovery.md)
 - [A restore that met a merge closed the cluster for good](bugs/restore-meets-a-merge.md)
@@ -606,6 +608,7 @@ Written by `go run ./tools/journal`.
 - [A retired store whose `roster.json` is damaged cannot be recovered](bugs/retired-store-without-a-roster.md)
 - [A retired store cannot be recovered if no copy of the member list is left anywhere](bugs/retired-store-without-any-roster.md)
 - [A command that had been tried again could still undo the next one](bugs/retried-command-applies-again.md)
+- [The retries of a slow transaction took its keys from each other](bugs/retries-of-a-commit-lock-each-other-out.md)
 - [An old client's first write in doubt waits at a follower that has restarted](bugs/retry-waits-at-a-restarted-follower.md)
 - [A callback of `Client.Start` that tried again could overflow its stack](bugs/retrying-callback-overflows-its-stack.md)
 - [A node that was down while its peers were replaced never comes back](bugs/returning-node-finds-nobody.md)
@@ -617,6 +620,7 @@ Written by `go run ./tools/journal`.
 - [Saving a revocation made every password fail for a moment](bugs/saving-a-revocation-voids-passwords.md)
 - [A pipelined scan passes a write that got `TRYAGAIN`](bugs/scan-passes-a-refusal.md)
 - [A script whose outcome was unknown was sent again, and counted twice](bugs/script-in-doubt-counts-twice.md)
+- [A script that changes two busy keys could fail, and held up others](bugs/script-on-two-busy-keys-fails.md)
 - [Scripts on a sound key waited for another script's dead range](bugs/script-waits-for-anothers-range.md)
 - [A pipelined script that declared no key overtook its neighbours](bugs/script-without-keys-overtakes.md)
 - [A script without keys passed a failed write of its pipeline](bugs/script-without-keys-passes-a-failed-write.md)
