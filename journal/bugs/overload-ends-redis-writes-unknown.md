@@ -26,4 +26,9 @@ fell from 53 to 28 in a pipeline of `EXPIRE`, from 46 to 5 in one of `APPEND`, a
 Six more runs, on more crowded cores, bore that out only for the transactions, with 0 to 4. The pipelines had 52 to 74, and 0 to 64.
 At first a value that is not in memory still counted as 128 KiB, so a range of the smallest node took 64 rewrites of short ones, where it had taken 1,024. That now shrinks with the limit.
 
+**Rewrites near their deadline.** While a node has long rewrites unapplied, it now refuses one that has less time left than twice what those have lately taken (`TestALongRewriteNeedsTimeToApply`).
+In two runs of the first six requests of `TestCostlyRequests` none ended as `UNKNOWN`. One run before, on busier cores, had 47. From 235 to 284 of a pipeline's 340 were served.
+Those runs applied the rule to Decides too, and in one the largest transaction was refused, though it was alone. That was not traced, and transactions are now spared.
+The test still tolerates `UNKNOWN`: a node can slow down after it has taken a write, as on a crowded machine.
+
 **Test.** `TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown`, which is expected to fail, and often passes.
