@@ -28,7 +28,7 @@ At first a value that is not in memory still counted as 128 KiB, so a range of t
 
 **Rewrites near their deadline.** While a node has long rewrites unapplied, it now refuses one that has less time left than twice what those have lately taken (`TestALongRewriteNeedsTimeToApply`).
 In two runs of the first six requests of `TestCostlyRequests` none ended as `UNKNOWN`. One run before, on busier cores, had 47. From 235 to 284 of a pipeline's 340 were served.
-Those runs applied the rule to Decides too, and in one the largest transaction was refused, though it was alone. That was not traced, and transactions are now spared.
+Those runs applied the rule to Decides too, and in one the largest transaction was refused, though it was alone. That was not traced, and transactions are now spared. One run of that, beside other tests, had 16: 6 in a pipeline, and one transaction of ten.
 The test still tolerates `UNKNOWN`: a node can slow down after it has taken a write, as on a crowded machine.
 
 **Test.** `TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown`, which is expected to fail, and often passes.
