@@ -163,3 +163,14 @@ func TestAFlushOfScriptsEndsAtALongPause(t *testing.T) {
 	c.script("SCRIPT FLUSH => -TRYAGAIN")
 	c.script("EVALSHA " + script.Name(source) + " 0 => 77")
 }
+
+// On a slow link, what a full socket has held back comes in pieces, and any of them may end with a command.
+func TestNoSilenceEndsAPauseForASocketThatMayHaveBeenFull(t *testing.T) {
+	d, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(encode("SET", "a", strings.Repeat("v", 32<<10))) })
+	c.expect("-TRYAGAIN")
+	c.script("SET b old => -TRYAGAIN")
+	d.wakeFrom(2 * leastPause)
+	c.script("SET c old => -TRYAGAIN")
+	c.expect("closed")
+	d.dial().script("GET b => nil\nGET c => nil\nSET b new => OK")
+}
