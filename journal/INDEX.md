@@ -644,6 +644,7 @@ Written by `go run ./tools/journal`.
 - [A range that had long been silent was still sent a whole credit of writes](bugs/silent-range-is-sent-a-whole-credit.md)
 - [A very busy range that falls silent holds up its neighbours for a second](bugs/silent-range-takes-the-credit.md)
 - [The simulator counted on a node whose messages it still held for 4 s](bugs/simulator-keeps-an-old-queue.md)
+- [The simulator took away the only proof of where a log ends, and blamed the log](bugs/simulator-withholds-the-proof-of-a-logs-end.md)
 - [A starved node's longer waits outlasted their reasons](bugs/slack-outlasts-its-reason.md)
 - [Small transactions that read one long value many times stall other ranges](bugs/slices-of-a-value-stall-other-ranges.md)
 - [Slices of short values passed the weighing](bugs/slices-pass-the-weighing.md)
@@ -730,6 +731,7 @@ Written by `go run ./tools/journal`.
 - [A script that reads five values starves behind other scripts on its first key](bugs/weighing-starves-a-script.md)
 - [An old disk serves although a peer that saw it is up](bugs/witness-is-not-asked.md)
 - [A node that woke from a pause ran a `SCRIPT FLUSH` whose client had left](bugs/woken-node-flushes-scripts.md)
+- [A node that woke from a pause ran the tail of a long pipeline, over later writes](bugs/woken-node-runs-a-pipelines-tail.md)
 - [A planner that woke from a pause called a sick cluster healthy](bugs/woken-planner-calls-healthy.md)
 - [A Redis write behind a doubt could take 5 s](bugs/write-behind-a-doubt-gets-more-time.md)
 - [A Redis write behind an unknown one ended as unknown too, long after the majority was lost](bugs/write-behind-a-doubt-is-unknown.md)

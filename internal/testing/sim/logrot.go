@@ -2,14 +2,17 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
 )
 
 // A rottenEntry is one whose payload has a bad byte on a node's disk, or is about to.
@@ -63,7 +66,7 @@ func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal f
 				offset--
 			}
 			n.files.Flip(name, offset)
-			rot.flipped = true
+			rot.flipped, n.flips = true, append(n.flips, flippedByte{name, offset})
 		}
 	}
 	p.post(0, flip)
@@ -78,6 +81,37 @@ func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal f
 			rot.ended = true
 		}
 	}
+}
+
+type flippedByte struct {
+	file   string
+	offset int
+}
+
+// withholdParity keeps the next start from mending the named segment. But rot stays in a file that is recycled, and the log may come to end
+// just before it. Only parity then proves that no synced frame was there. So in that case it stays, and the log must open with it.
+func withholdParity(files *memfs.FS, opts raftlog.Options, name string, flips []flippedByte) {
+	strip := func(files *memfs.FS) *memfs.FS {
+		files.Corrupt(raftlog.MarkName, func(b []byte) []byte { return b[:32] })
+		files.ZeroParity(name)
+		return files
+	}
+	if _, err := raftlog.Open(strip(files.Clone()), opts); err == nil || !blamesRotPastTheEnd(err, files, opts, flips) {
+		strip(files)
+	}
+}
+
+func blamesRotPastTheEnd(refusal error, files *memfs.FS, opts raftlog.Options, flips []flippedByte) bool {
+	const sectorBytes = 512
+	l, err := raftlog.Open(files.Clone(), opts)
+	if err != nil {
+		return false
+	}
+	name, end := l.LocateEnd()
+	return slices.ContainsFunc(flips, func(f flippedByte) bool {
+		sector := f.offset &^ (sectorBytes - 1)
+		return f.file == name && sector > end && strings.Contains(refusal.Error(), fmt.Sprintf("at byte %d of %s,", sector, name))
+	})
 }
 
 // RunWithBadPages is Run, but most restarts find a bad page in a log that has its parity. That must cost nothing.
