@@ -70,11 +70,16 @@ func (h *storeHost) missedByALeader(ctx context.Context) bool {
 	return err == nil && slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return n.ID == h.id.Node && n.Missing > s.Unavailable })
 }
 
+// catchingUp names a lack of room, since the node may then get closer only as its replicas are moved away.
 func (inc *incarnation) catchingUp() error {
-	if n := inc.behind.Load(); n > 0 {
-		return fmt.Errorf("this node is catching up after its start; ranges that it is behind in: %d", n)
+	n, hindrance := inc.behind.Load(), ""
+	if n == 0 {
+		return nil
 	}
-	return nil
+	if h := inc.host.Load(); h != nil && h.disk.Load().tight() {
+		hindrance = ", and its disk lacks the room for that"
+	}
+	return fmt.Errorf("this node is catching up after its start%s; ranges that it is behind in: %d", hindrance, n)
 }
 
 // leave transfers the node's leaderships, and then stays as a follower while some range needs it.

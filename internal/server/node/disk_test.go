@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +13,18 @@ func TestBlocksReservedForRootDoNotMakeADiskNearlyFull(t *testing.T) {
 	fs := unix.Statfs_t{Bsize: 4096, Blocks: 252 * gib, Bfree: 219 * gib, Bavail: 11 * gib}
 	if room := (diskRoom{}).with(usable(&fs)); room.levels().NearlyFull() {
 		t.Errorf("with 11 GiB of 44 free, the disk is nearly full: %+v", room.levels())
+	}
+}
+
+func TestANodeThatIsBehindSaysWhetherItLacksRoom(t *testing.T) {
+	inc, h := new(incarnation), new(storeHost)
+	inc.host.Store(h)
+	inc.behind.Store(9)
+	for _, free := range []int64{0, 1 << 30} {
+		h.disk.Store(new(diskRoom{}.with(free, 1<<30)))
+		if err := inc.catchingUp(); err == nil || strings.Contains(err.Error(), "disk") != (free == 0) {
+			t.Errorf("with %d bytes free, it says: %v", free, err)
+		}
 	}
 }
 
