@@ -37,7 +37,7 @@ const (
 	// A weight rises by the same steps. Each relapse doubles the gap between those, up to longestGap.
 	longestGap = 4 * stepGap
 	// For this long after a node's weight has begun to fall, its peers have cold caches and more to do, and
-	// only gross lateness makes another an outlier. A node that is well for twice as long has no relapse.
+	// only gross or clearly greater lateness makes another an outlier. A node that is well for twice as long has no relapse.
 	// If one node falls after another, the cause is noise that passes by itself. So each doubles the aftermath, up to mostDoublings times.
 	aftermath     = time.Minute
 	mostDoublings = 4
@@ -71,6 +71,7 @@ type Weights struct {
 	reviewedAt clock.Time
 	fellAt     clock.Time // When a whole weight last fell.
 	fellLast   ranges.NodeID
+	fellFor    time.Duration // The delay that that node had then.
 	doublings  int
 	overloadAt clock.Time // When most nodes last had no room.
 }
@@ -151,7 +152,7 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 			f.spare = 1
 		}
 		f.allowed = n.lost > 0 || allowed > 0
-		f.outlier = f.gross || f.outlier && f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath<<w.doublings))
+		f.outlier = f.gross || f.outlier && (w.outdoesLastFall(now, n) || f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath<<w.doublings)))
 		if mutant.On("weights-have-no-budget") {
 			f.spare, f.ample = 1, f.room
 		}
@@ -159,7 +160,7 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 		spare -= n.lost - was
 		switch {
 		case was == 0 && n.lost > 0:
-			w.noteFall(now, n.ID)
+			w.noteFall(now, n)
 			allowed--
 			changes = append(changes, Change{n.ID, "node is slow: " + n.why(f)})
 		case was > 0 && n.lost == 0:
@@ -169,13 +170,20 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 	return changes
 }
 
-func (w *Weights) noteFall(now clock.Time, id ranges.NodeID) {
+// outdoesLastFall reports whether the node that fell last is well again, and n is clearly later than it was then.
+// Noise that passes from node to node does not keep growing, so n need not wait for that one to get its weight back.
+func (w *Weights) outdoesLastFall(now clock.Time, n *node) bool {
+	last := w.nodes[w.fellLast]
+	return last != nil && w.fellFor > 0 && !within(last.lateAt, now, surelyLate) && float64(n.delay) > clearFactor*float64(w.fellFor)
+}
+
+func (w *Weights) noteFall(now clock.Time, n *node) {
 	if !within(w.fellAt, now, 2*aftermath<<w.doublings) {
 		w.doublings = 0
-	} else if id != w.fellLast {
+	} else if n.ID != w.fellLast {
 		w.doublings = min(w.doublings+1, mostDoublings)
 	}
-	w.fellAt, w.fellLast = now, id
+	w.fellAt, w.fellLast, w.fellFor = now, n.ID, n.delay
 }
 
 // measure works out each node's delay. An observer's own delay is in all that it measures, so one counts only if most agree.

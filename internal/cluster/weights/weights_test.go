@@ -165,6 +165,16 @@ func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
 	want(t, "with gross lateness in it", m.run(2*time.Second), 1, 1, 1, 0, 1)
 }
 
+func TestANodeThatHasRecoveredDoesNotHideAMuchSlowerOne(t *testing.T) {
+	m := newMesh(7, 3, 3, 3, 3)
+	m.run(11 * time.Second)
+	m.queuesMs[0], m.queuesMs[1] = 3, 9
+	want(t, "with another that is about as late", m.run(3*time.Second), 0, 1, 1, 1, 1)
+	m.queuesMs[1] = 13
+	want(t, "with one that is much later", m.run(2*time.Second), 0, 0, 1, 1, 1)
+	want(t, "in the end", m.run(time.Minute), 1, 0, 1, 1, 1)
+}
+
 func TestTheLoadThatASlowNodeShedsDoesNotMakeItSeemCured(t *testing.T) {
 	m := newMesh(1, 1, 6)
 	m.run(2 * time.Second)
