@@ -198,6 +198,8 @@ Written by `go run ./tools/journal`.
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A key can expire early if its leader and a follower are frozen together, and all machines then reboot](bugs/leader-frozen-with-its-witness-expires-a-key-early.md)
+- [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)
+- [On cores that are shared, writers of large values still hold up a light client](bugs/light-client-waits-among-large-writers.md)
 - [Transactions that write, and return megabytes, end as `UNKNOWN` in a crowd](bugs/long-replies-end-transactions-unknown.md)
 - [A range whose majority needs a voter that is far behind in the log is down until that has caught up](bugs/majority-waits-for-a-backlog.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
@@ -217,7 +219,7 @@ Written by `go run ./tools/journal`.
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
-- [Two failures of the last checks were not traced](bugs/untraced-failures-of-the-last-check.md)
+- [A failure of `bench failover` was not traced](bugs/untraced-failures-of-the-last-check.md)
 
 ## Closed bugs
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
@@ -252,6 +254,7 @@ Written by `go run ./tools/journal`.
 - [A range whose log turned over during a copy was never repaired or drained](bugs/busy-range-is-never-copied.md)
 - [A healthy node exited because the kernel had cancelled a write of its log](bugs/cancelled-write-ends-a-node.md)
 - [A leader was deposed again and again while the voter that it needed caught up](bugs/catching-up-deposes-the-leader.md)
+- [`/readyz` did not name the full disk of a node that was catching up](bugs/catching-up-hides-a-full-disk.md)
 - [After pcall caught an error, a script's functions had their own copies of its variables](bugs/caught-error-detaches-closures.md)
 - [A certificate cannot be revoked](bugs/certificates-cannot-be-revoked.md)
 - [`drover certs` replaced a node's certificate with a client's, and the reverse](bugs/certs-replace-a-namesake.md)
@@ -359,6 +362,7 @@ Written by `go run ./tools/journal`.
 - [Two floods took a small node past its memory](bugs/floods-take-uncounted-memory.md)
 - [`SCRIPT FLUSH` left the scripts that were waiting to be stored](bugs/flush-leaves-unstored-scripts.md)
 - [A follower never supported a leader that had just restarted](bugs/follower-never-supports-a-restarted-leader.md)
+- [Followers did not learn that their leader had stepped down, while its connections were reset](bugs/followers-miss-a-step-down.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bugs/followers-miss-the-end-of-a-move.md)
 - [A client with a password keeps all slots for handshakes](bugs/forged-retry-keeps-the-handshake-slots.md)
 - [A range forgets all its old sessions in one step](bugs/forgetting-sessions-stops-the-loop.md)
@@ -576,6 +580,7 @@ Written by `go run ./tools/journal`.
 - [A recovery left out the surviving log of a merged range](bugs/recover-stops-at-a-merge.md)
 - [`recover` was slow if a merge was frozen](bugs/recover-waits-for-a-frozen-merge.md)
 - [`recover` took 12 minutes while working ranges split](bugs/recover-waits-for-splits.md)
+- [A node that had recovered kept a slower one from losing its leaders](bugs/recovered-node-hides-a-slower-one.md)
 - [A recovery from a copy that had moved away passed for lost writes](bugs/recovery-from-an-old-copy-passes-for-a-loss.md)
 - [`recover` could never finish if the dead ranges had many long bounds](bugs/recovery-job-is-too-large.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bugs/recovery-number-is-used-again.md)

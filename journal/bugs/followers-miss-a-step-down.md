@@ -14,6 +14,6 @@ Its leaders stepped down after 2 to 3 s and said so, but that was lost. A follow
 
 **Cost.** One small message for each such range and new connection. It is one that 0.3.0 knows.
 
-**What is left.** In the silences that we traced afterwards, followers knew within about 0.1 s. But 5 of 24 faults still failed, for [another reason](leader-stays-behind-breaking-connections.md).
+**What is left.** In three step-downs that we traced afterwards, followers knew within about 0.1 s. But 4 of 24 faults still failed, for [another reason](leader-stays-behind-breaking-connections.md).
 
 **Test.** The script `former_leader_repeats_its_denial`.

@@ -20,6 +20,18 @@ func TestEachExpectedFailureIsAnOpenBug(t *testing.T) {
 	}
 }
 
+func TestASilenceThroughRedisIsExpectedOnlyWhereItIsListed(t *testing.T) {
+	const silence = ": through n2's Redis port, 1 of 96 buckets took no write for over 5 s, and up to "
+	if openBugBehind("clients-large-values", "n1 connections reset"+silence+"5.303s: -TRYAGAIN") == "" {
+		t.Error("the listed one is not explained")
+	}
+	if openBugBehind("clients-large-values", "n1 connections reset"+silence+"8s: -TRYAGAIN")+
+		openBugBehind("clients-large-values", "n1 kill"+silence+"5.303s: -TRYAGAIN")+
+		openBugBehind("overload-large-values", "with a majority"+silence+"5.303s: -TRYAGAIN") != "" {
+		t.Error("another is explained")
+	}
+}
+
 func TestAnOpenBugExplainsOnlyItsSymptom(t *testing.T) {
 	const scenario, gap = "net-needed-is-late", ": the longest gap between writes was "
 	for failure, explained := range map[string]bool{
