@@ -33,10 +33,8 @@ The three seeds that failed at `292dc0cd` are [mended](../decisions/behind-or-st
 **With five replicas,** one of 3,300 seeds had a leader that two followers ignored and one acknowledged, while the fourth had a stalled disk. That one counted toward its majority, so it stayed. It is mended: `stalled_voter_of_five_keeps_no_ignored_leader`.
 
 **At `50ce3b88`,** three of 12,000 seeds failed. All are mended: [72001350](simulator-keeps-an-old-queue.md), [72004765](leader-that-cannot-commit-tells-an-old-clock.md) and [72011362](full-leader-awaits-a-stalled-successor.md).
-Seed 172 of `TestLeasesAndExpiryAtFullDrift` is traced, and not mended. A new leader of a range with expiring keys committed its first entry, and then stopped hearing its followers' answers, while heartbeats still arrived.
-It asked for the ages of their receipts without end, and never served. It proposed nothing, so no follower seemed to ignore it, and it kept the range.
-It might propose an empty entry while it waits, so that the usual rule deposes it. That was not tried.
+Seed 172 of `TestLeasesAndExpiryAtFullDrift` was [a leader that polled for ever](deaf-leader-polls-for-ever.md), and is mended too.
 
-**Test.** The scripts `deaf_leader_polls_ages_for_ever` and `mute_node_overtakes_a_slower_voter`, which are expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.
+**Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.
 
 Seed 1000000005286 was [a late repair](changing-planners-repair-late.md), and no silence.

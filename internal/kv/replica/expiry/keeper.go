@@ -76,6 +76,7 @@ func (k *Keeper) Resume() bool {
 		known := aging.Range{Desc: k.State.Desc, Clock: k.State.Clock(), Wrote: k.State.Wrote(), Applied: k.clock.clockedAt, Doubt: k.doubt()}
 		known.Lagged = k.clock.laggedIn >= known.Wrote.Term && !mutant.On("late-voters-settle-alone")
 		since, final := k.clock.poll.Result(known, func(voter ranges.Replica) bool { return k.Peers.Peer(voter.Node).Answers() }, k.Now())
+		k.noteOwedAges(final)
 		if !final {
 			k.askAges()
 			return false
@@ -99,12 +100,21 @@ func (k *Keeper) doubt() (most float64) {
 	return most
 }
 
+// noteOwedAges marks the voters that the poll still waits for, so that their silence is judged.
+func (k *Keeper) noteOwedAges(final bool) {
+	for i := range k.Followers {
+		f := &k.Followers[i]
+		member, _ := k.State.Desc.Replica(f.ID)
+		f.OwesAge = !final && member.Role != ranges.Learner && !k.clock.poll.Heard(f.ID)
+	}
+}
+
 func (k *Keeper) askAges() {
 	due, next := k.clock.poll.Ask(k.Now())
 	k.Due(next)
-	for _, other := range k.State.Desc.Replicas {
-		if due && other.Role != ranges.Learner && !k.clock.poll.Heard(other.ID) {
-			k.host.AskAge(other.ID)
+	for _, f := range k.Followers {
+		if due && f.OwesAge {
+			k.host.AskAge(f.ID)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (j *Judge) CutOff() bool { return j.cutOffAt != 0 }
 //
 // A voter whose node is late counts as if it were live, if the leader bearsLateness.
 func (j *Judge) hasQuorum() bool {
-	stuck := j.Commit < j.Last && j.progress.Silence(j.Now()) > 0 || j.StalledOut() // Then no write is admitted.
+	stuck := (j.Commit < j.Last || j.polls()) && j.progress.Silence(j.Now()) > 0 || j.StalledOut() // Then no write is admitted.
 	choosy := stuck && j.mayMissAMajority()
 	ignored := stuck && j.Ignored()
 	return j.State.Desc.Quorum(func(other ranges.Replica) bool {

@@ -120,9 +120,10 @@ func (j *Judge) Heard(f *view.Follower, rejected bool) {
 
 // measureAcks brings the meter of f's acknowledgements up to date. They count only under
 // its node's current epoch: after a restart, a replica may no longer have what it had.
+// Nor do they count while it owes its age, without which the leader has no use for them.
 func (j *Judge) measureAcks(f *view.Follower, now clock.Time, limit time.Duration) {
 	h, acked := j.voter(f), f.Match
-	if f.Epoch < f.Peer.Epoch() {
+	if f.Epoch < f.Peer.Epoch() || f.OwesAge {
 		acked = 0
 	}
 	h.acks.Observe(now, uint64(acked), uint64(j.Last), limit)
@@ -130,7 +131,16 @@ func (j *Judge) measureAcks(f *view.Follower, now clock.Time, limit time.Duratio
 }
 
 func (j *Judge) measureProgress(now clock.Time) {
-	j.progress.Observe(now, uint64(j.State.Applied), uint64(j.Last), health.Limit)
+	done := j.State.Applied
+	if j.polls() {
+		done = 0
+	}
+	j.progress.Observe(now, uint64(done), uint64(j.Last), health.Limit)
+}
+
+// polls reports whether the leader cannot serve until voters tell their ages. That is as bad as an entry that does not commit.
+func (j *Judge) polls() bool {
+	return !j.Serving && slices.ContainsFunc(j.Followers, func(f view.Follower) bool { return f.OwesAge })
 }
 
 // Stuck reports whether the range has committed nothing for a while, although it should have.

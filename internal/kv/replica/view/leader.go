@@ -57,6 +57,8 @@ type Follower struct {
 	// While writes wait for it to take a backlog: its Match when the present lap began, and when that ends. See logonly.ShouldSkip.
 	LapFrom ranges.Index
 	LapEnds clock.Time
+
+	OwesAge bool // The leader does not serve yet, and waits to hear the age of its receipt.
 }
 
 // Follower returns nil for the leader itself, and for a replica that is no member.
