@@ -312,6 +312,7 @@ Written by `go run ./tools/journal`.
 - [News of a dead range deleted its last copy during a recovery](bugs/dead-range-vouches-for-a-leftover.md)
 - [A full leader that heard too little kept its range, and refused every write](bugs/deaf-full-leader-keeps-its-range.md)
 - [A leader that was heard, but could not hear, kept its range silent](bugs/deaf-leader-holds-its-followers.md)
+- [A new leader that heard no ages kept its range silent for ever](bugs/deaf-leader-polls-for-ever.md)
 - [A script that passed the limit on calls kept half of its writes](bugs/deep-script-keeps-its-writes.md)
 - [The error of `DeleteRange` was not `ErrClosed` after `Close`](bugs/deleterange-drops-its-cause.md)
 - [Deleting small values from a full disk wedges it for good](bugs/deletes-wedge-a-full-disk.md)
@@ -353,6 +354,7 @@ Written by `go run ./tools/journal`.
 - [With round trips over 150 ms, a range that took writes could not transfer its leadership](bugs/far-leader-cannot-transfer.md)
 - [On slow links, some nodes never found a new planner](bugs/far-nodes-never-find-a-new-planner.md)
 - [A write in doubt ended as unknown because its stamp was far ahead](bugs/far-stamp-ends-a-write-unknown.md)
+- [One fast clock aged keys while a backup or a restore ran](bugs/fast-clock-ages-keys-in-a-backup.md)
 - [One clock that gained more than 0.05% expired keys early](bugs/fast-clock-expires-keys-early.md)
 - [A full follower stayed full if the deleted keys were few but large](bugs/few-large-deletes-free-nothing.md)
 - [A node passed `/readyz` behind a firewall that spares open connections](bugs/firewalled-port-is-ready.md)

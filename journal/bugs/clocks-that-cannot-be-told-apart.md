@@ -13,6 +13,6 @@ Status: open.
 A clock that loses over 3% is known to be the wrong one, and makes nothing late.
 
 The first case could be hidden by adding 1% to each time to live, up to some limit. That was not built: it changes what replicas apply and what `PTTL` says, and no limit under a second covers the slowest links that are allowed.
-A gain also goes unseen for as long as its node hears nobody, and in the time for which a backup or a restore runs.
+A gain also goes unseen for as long as its node hears nobody. [Backups and restores](fast-clock-ages-keys-in-a-backup.md) are mended.
 
 **Tests.** The scripts `sudden_gain_makes_no_key_early` and `slow_clock_beside_a_dead_voter_makes_no_key_late`, which are expected to fail.

@@ -41,11 +41,16 @@ type loader struct {
 	gated  bool       // The permit is for a restore that has closed the ranges.
 
 	age     time.Duration // The part's, when the loader was asked.
-	asked   clock.Time
+	asked   clock.Time    // On the agreed clock.
+	agreed  func(own clock.Time) clock.Time
 	expired int64 // Keys left out.
 
 	batch []*put
 	bytes int
+}
+
+func newLoader(req PartRequest, agreed func(own clock.Time) clock.Time) *loader {
+	return &loader{run: req.Run, age: req.Age, asked: agreed(req.AgedAt()), agreed: agreed}
 }
 
 // A put is one write of a batch. It implements router.Receiver.
@@ -110,7 +115,7 @@ func (l *loader) renewPermit(ctx context.Context) error {
 
 // ageBatch gives each write the time that its key has left now, and drops those that have none.
 func (l *loader) ageBatch() {
-	used, before := l.age+clock.Passed(clock.Now().Sub(l.asked)), len(l.batch)
+	used, before := l.age+clock.Passed(l.agreed(clock.Now()).Sub(l.asked)), len(l.batch)
 	l.batch = slices.DeleteFunc(l.batch, func(p *put) bool { return p.ttl != 0 && p.ttl <= used })
 	l.expired += int64(before - len(l.batch))
 	for _, p := range l.batch {

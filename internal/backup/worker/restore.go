@@ -239,7 +239,7 @@ func (w *Worker) checkPart(ctx context.Context, req PartRequest) (PartResult, er
 
 // loadPart puts the keys of a part into the cluster, but for those that have expired.
 func (w *Worker) loadPart(ctx context.Context, req PartRequest) (PartResult, error) {
-	l := &loader{run: req.Run, age: req.Age, asked: req.AgedAt()}
+	l := newLoader(req, w.cfg.Node.Agreed)
 	err := w.withPart(ctx, req, func(content []byte) error {
 		l.db = w.cfg.Node.NewRouter()
 		defer l.db.Close()

@@ -64,6 +64,8 @@ type Node interface {
 	Read(ctx context.Context, req *wire.Request, buf []byte) (wire.Response, error)
 	// Hold is store.NewHold. The caller closes the share.
 	Hold(ctx context.Context, limit time.Duration) (*instant.Share, Release, error)
+	// Agreed converts a reading of the node's clock to the one by which it ages keys.
+	Agreed(own clock.Time) clock.Time
 	// NewRouter returns a router that may use the system range. The caller closes it.
 	NewRouter() *router.Router
 	// PaceOut and PaceIn wait until the node may send, or receive, one more flow.ChunkBytes.

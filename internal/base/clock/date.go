@@ -32,3 +32,6 @@ func (d Date) Time() time.Time { return time.UnixMilli(int64(d)).UTC() }
 // Passed returns the least real time that passes while Now advances by d, as far as keys' times to live go.
 // It allows for a clock that gains 0.05%, which is five times the tolerance of a cheap crystal.
 func Passed(d time.Duration) time.Duration { return d - d/2000 }
+
+// MostGained returns the most that a faulty clock has gained while it advanced by d.
+func MostGained(d time.Duration) time.Duration { return d / 100 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/backup/bucket"
 	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -49,6 +50,8 @@ func (h *storeHost) startBackups() {
 type backupNode struct{ h *storeHost }
 
 func (n backupNode) Locate(key []byte) (ranges.Route, bool) { return n.h.control.RouteOf(key) }
+
+func (n backupNode) Agreed(own clock.Time) clock.Time { return n.h.anyLoop.Agreed(own) }
 
 func (n backupNode) PaceOut(ctx context.Context) error { return n.h.snapshots.PaceOut(ctx) }
 
