@@ -49,4 +49,4 @@ It sent its first append of 256 KiB again for each Raft heartbeat, and new entri
 A new leader does the same: at 250 KiB a second, two such copies took the silence to 5.2 s in 3 draws of 20.
 
 **Test.** The scripts `needed_voter_skips_its_backlog`, `new_leader_lets_a_voter_skip_its_backlog` and `split_waits_for_a_voter_with_a_backlog` fail without the fix, and so does `log-far-behind` in `tools/check`.
-In `no_voter_skips_a_backlog_without_a_second_copy`, `spare_voter_takes_its_backlog` and `needed_voter_takes_a_short_backlog` the voter must not skip. `large_range_waits_for_a_backlog` is expected to fail.
+In `no_voter_skips_a_backlog_without_a_second_copy`, `spare_voter_takes_its_backlog` and `needed_voter_takes_a_short_backlog` the voter must not skip. `large_range_waits_for_a_backlog` and `TestANewLeaderLetsAVoterOnASlowLinkSkipInTime` are expected to fail.

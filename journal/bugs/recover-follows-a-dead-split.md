@@ -27,4 +27,4 @@ If such a part gets its first write after the upgrade, its [baseline](recover-st
 
 **Why our checks missed it.** No test of recoveries staged two splits at one key.
 
-**Tests.** The scripts `recovery_skips_a_dead_split`, `recovery_sees_a_split_repeated` and `recovery_skips_a_dead_merge`, and `TestAnEntryIsOverruledOnlyByProof`. `TestARecoveryFollowsNoDeadSplit/as-0.3.0` is expected to fail.
+**Tests.** The scripts `recovery_skips_a_dead_split`, `recovery_sees_a_split_repeated` and `recovery_skips_a_dead_merge`, and `TestAnEntryIsOverruledOnlyByProof`. `TestARecoveryFollowsNoDeadSplit/as-0.3.0` is expected to fail, with baselines and without.

@@ -148,18 +148,19 @@ func TestANodeOfTheLastReleaseReplaysNoTransaction(t *testing.T) {
 // The only copy has logged a split that never committed. The split that did is in no surviving log, but all that its part
 // logged is. The writes from between the two are gone, so the recovery must keep none from after them.
 func TestARecoveryFollowsNoDeadSplit(t *testing.T) {
-	for _, naming := range []string{"as-now", "as-0.3.0"} {
-		t.Run(naming, func(t *testing.T) {
-			if naming == "as-0.3.0" && knownbug.Expect(t, "recover-follows-a-dead-split", "the history has a gap") {
+	for name, setUp := range map[string]string{
+		"as-now":                  "name-parts as-now",
+		"as-0.3.0":                "name-parts as-0.3.0\n" + allAsOld,
+		"as-0.3.0-with-baselines": "name-parts as-0.3.0", // The part is first written to after the upgrade.
+	} {
+		t.Run(name, func(t *testing.T) {
+			if name != "as-now" && knownbug.Expect(t, "recover-follows-a-dead-split", "the history has a gap") {
 				return
 			}
 			p := plainProfile(6)
 			p.countsParts = false
 			s := newScript(t, p)
-			s.run("name-parts " + naming)
-			if naming == "as-0.3.0" {
-				s.run(allAsOld) // Its parts have no baselines.
-			}
+			s.run(setUp)
 			if got := s.run(`put x before
 				wait 2s
 				isolate n1
