@@ -19,11 +19,18 @@ import (
 // the stores', which are tighter; answers that were lost count too; and a write that
 // nobody answered must have done what the committed logs say. That also spares the
 // checker from trying every subset of the writes that waited out a fault.
-func (c *cluster) checkHistory() {
+// It leaves out the lost keys, whose writes a recovery is meant to drop.
+func (c *cluster) checkHistory(lost ...string) {
+	leftOut := func(key []byte) bool { return c.inRebuiltSystemRange(key) || slices.Contains(lost, string(key)) }
 	var ops []lincheck.Op
-	writes, expiring := map[wire.WriteID]*operation{}, map[string][]expiringWrite{}
+	writes, unjudged, expiring := map[wire.WriteID]*operation{}, map[wire.WriteID]bool{}, map[string][]expiringWrite{}
 	for _, op := range c.operations {
 		if isTransactionKey(op.req.Key) {
+			continue
+		} else if leftOut(op.req.Key) {
+			for _, id := range op.ids {
+				unjudged[id] = true
+			}
 			continue
 		} else if needsExpiry(&op.req) {
 			expiring[string(op.req.Key)] = nil
@@ -46,7 +53,7 @@ func (c *cluster) checkHistory() {
 		}
 	}
 	reads, nextEnds, applied := len(ops), map[string]time.Duration{}, map[*operation]bool{}
-	effects := c.ledger.replay()
+	effects := slices.DeleteFunc(c.ledger.replay(), func(e effect) bool { return unjudged[e.id] })
 	for _, e := range slices.Backward(effects) {
 		op := writes[e.id]
 		switch {
@@ -74,7 +81,7 @@ func (c *cluster) checkHistory() {
 		ops = append(ops, c.explainExpiry(key, expiring[key], ops[:reads])...)
 	}
 	for _, op := range c.operations {
-		if op.req.Op.Writes() && !applied[op] && op.firstAnswer() != nil && !isTransactionKey(op.req.Key) {
+		if op.req.Op.Writes() && !applied[op] && op.firstAnswer() != nil && !isTransactionKey(op.req.Key) && !leftOut(op.req.Key) {
 			c.violated(Durable, "%s was acknowledged, but no log applies it", describeRequest(&op.req))
 		}
 	}
@@ -85,6 +92,11 @@ func (c *cluster) checkHistory() {
 	if err := lincheck.Check(ops, 20*time.Second).Err(); err != nil {
 		c.violated(Linearizable, "%v", err)
 	}
+}
+
+// inRebuiltSystemRange reports whether a recovery has written key anew, so that no log leads to its value.
+func (c *cluster) inRebuiltSystemRange(key []byte) bool {
+	return len(key) > 0 && key[0] == systemPrefix && c.ledger.byID[ranges.SystemRange].latest().Generation.Recovery() != 0
 }
 
 func (op *operation) firstAnswer() (first *service) {
