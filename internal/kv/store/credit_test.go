@@ -72,6 +72,23 @@ func TestAFollowerWithoutCreditIsSkippedAndLaterCatchesUp(t *testing.T) {
 	}
 }
 
+func TestLargeWritesHoldUpNoSmallOnesWhileAFollowerIsBehind(t *testing.T) {
+	const large = 255 << 10
+	c := newCreditTrio(t)
+	behind := c.followers[0]
+	behind.lag, behind.probesLag = 300*time.Millisecond, true
+	for _, credit := range []int{leastCredit, mostCredit} { // It grows once the follower has shown its rate.
+		for _, burst := range []struct{ count, size int }{{12, large}, {200, 1 << 10}, {1800, 1 << 10}} {
+			clear(c.codes)
+			c.put(burst.count, burst.size)
+			c.wait(10 * time.Millisecond)
+			if c.codes[wire.OK] != burst.count || behind.unreadBytes() > credit+2*large {
+				t.Errorf("%d writes of %d bytes ended as %v, and %d bytes wait for the follower", burst.count, burst.size, c.codes, behind.unreadBytes())
+			}
+		}
+	}
+}
+
 func TestAWriteForWhichTheMajorityLacksCreditIsRefusedUnproposed(t *testing.T) {
 	c := newCreditTrio(t)
 	before := c.leader.last()
