@@ -2,8 +2,39 @@
 
 An independent review had two jobs. It read every change to an existing test, script, checker, kept bug or expected failure from `1d66e083` to `e78270ba`.
 And it went through the tests that earlier reviews had found weakened, and left so. A verdict comes from reading, unless it names a run. All runs were on three crowded cores.
+A second review, by someone else, went on with both jobs from `e78270ba` to `57cd96a7`.
 
-## Changes since `1d66e083`
+## Changes since `e78270ba`
+### Weaker, and put back
+| Change | What it let pass | Now |
+|---|---|---|
+| `new_leader_lets_a_voter_skip_its_backlog` got a link of twice the speed, after it had failed in some draws | **A write that misses its 5 s.** The journal told of that, but no test showed it | `TestANewLeaderLetsAVoterOnASlowLinkSkipInTime` has the old link. Draws 2, 12 and 14 of 20 fail: [an open bug](../bugs/majority-waits-for-a-backlog.md) |
+| `TestARecoveryFollowsNoDeadSplit/as-0.3.0` runs at cluster version 0.3.0 | It no longer tried a part that is first written to after the upgrade | Both are cases, and both show [the open bug](../bugs/recover-follows-a-dead-split.md) |
+| `txn_renews_behind_a_lock` lets the baseline pass first, which its kept bug needs | A mistake with a baseline among those entries | The old steps are `txn_renews_behind_a_lock_in_a_new_range`. 20 draws pass |
+
+### Weaker, and marked as open bugs by their authors
+| Change | What it lets pass |
+|---|---|
+| `tools/check` expects a gap of up to 25 s in `overload-large-values` | That overload should last 10 s. So a range may be silent for all of it, also on idle cores, where [the bug](../bugs/light-client-waits-among-large-writers.md) was not seen. Read the gap in each report |
+| It expects up to 6 s in `clients-large-values` | Only while connections are reset, and through Redis only in 9 buckets of 96 |
+| Two tests with phpredis are expected failures again, since their fix was undone | That the library throws nothing. To fall out of step still fails. Nothing makes it throw at a lapsed password within a pipeline either |
+
+### The test was wrong, or the behaviour changed on purpose
+| Change | Verdict |
+|---|---|
+| A starved node's queue shrinks when a milder fault replaces another | Right: that work was still charged at a speed which had ended. No check excuses more, and a queue that the product causes still counts |
+| The simulator leaves a log its parity if old rot follows its end | Right, and narrow. The refusal must name a sector that was flipped, past the end, and the log must open with its parity |
+| `hideCopyOfB` also takes the tripwire out of the cache | As strict. Otherwise the new sign would stand in for the older defences. It has a test of its own |
+| `short-freezes-go-unseen` has a new script | A second defence saves the old one, which misses the bug in 8 draws of 8, and still runs. The new one catches it in 4 of 4 |
+| `TestASalvageOnAFullDiskEnds` checks the first healing on a copy | Every assertion is kept. A test that deletes restart the salvage went with that mechanism: its successor demands the room without a restart, and all other data |
+| `TestWhatAFullLogKeepsForACopy` has a tight disk for a full one | As strict, since a full disk is tight. The simulator has no disk that is only tight |
+| The codec no longer refuses an invalid forward | The store does, and a test demands that |
+| The made-up node in `race_test.go` takes a transaction without conditions | It would have panicked. No older test sends one |
+
+The saturated growth runs its old draw and two more. Disasters amid transactions have seeds of their own. The excuse for `log-far-behind` is gone.
+Expected failures became plain tests with their old workloads, or more. The rest only adds, moves, or follows new signatures.
+
+## Changes from `1d66e083` to `e78270ba`
 ### Weaker, and mended
 | Change | What it let pass | Mend |
 |---|---|---|
@@ -45,6 +76,9 @@ And it went through the tests that earlier reviews had found weakened, and left 
 | The simulator's excuse for a frozen range | Only its left neighbour counts, and only links among the replicas of the two | CI's 576 seeds pass, and 1,500 more |
 | "Never early" with clocks that gain 1% | `fast_clock_makes_no_key_early`. Seeds keep the looser check | **Fails:** [an open bug](../bugs/fast-clock-expires-keys-early.md) |
 | Leases and expiry with such clocks | `TestLeasesAndExpiryAtFullDrift`, with more seeds in `.ci/slow` | 60 seeds pass |
+| The history after a rebuilt system range | Only the system's keys are left out, and one key that `merge_is_lost_unheard` must lose | All three such scripts pass |
+| Small writes behind large ones at a lagging follower | `TestLargeWritesHoldUpNoSmallOnesWhileAFollowerIsBehind`. Its first form held both rounds to the least credit, and failed: credit grows once the follower has shown its rate | 10 of 10 |
+| Kept bugs that depend on the draw | All 228 that have a script in a file were run in four draws, and four escaped in some. `backlog_costs_one_lease` now allows 1.6 s for 1.7, and `outages_make_no_key_late` has three outages | Each passes 30 draws, and catches its bug in 30. It was 13 and 29 |
 
 ### Restored by fixes, or marked as open bugs already
 - A trusted old disk must raise a warning again, and `DBSIZE` must leave out expired keys.
@@ -65,15 +99,17 @@ And it went through the tests that earlier reviews had found weakened, and left 
 | `TestAClientMaySendALongPipelineBeforeItReads` | A client that is accepted late and has closed its half looks like one that gave up, so its writes are refused. The old test would fail by chance |
 | `TestDamageThatAGetFindsIsHealed` | With balancing, its gets may read no file. It needs another way to miss the cache |
 | `TestTwoSlowDisksElectALeaderInTime`, and four other setups in memory | On a shared disk they would fail by chance. The slow election is an open bug |
+| A manual move to a slow node with the whole load | That disk is slower than the writes, and 16 draws of 20 give the move up, as they should. `TestAManualMoveToANodeThatIsTooSlowEnds` has that load, and demands only an end, with no write held up. All 20 pass |
+| The kept bugs `disowned-leader-reassures` and `unapplied-learner-promoted` | They are caught in 17 draws of 30, and in 3 of 4, so a redraw can hide them. Eleven other timings of the first script either did little better or failed without the bug |
+| `deposed_appends_delay_no_campaign` | It misses its former kept bug in 8 draws of 8. `first_to_depose_does_not_go_back` catches that in 4 of 4 |
 
 ### No time for these
 Nothing was put back or run for:
 - `TestTransactionsOnARealCluster` with moves and splits, and the pauses that the Redis port's harness sees;
 - the tests of the router, client and transport that run in virtual time;
 - the simulator's client under load, and its shares for five replicas in unequal zones;
-- small writes behind large ones at a lagging follower, one pause that raises a verdict, and noise that never reaches the rule on weights;
+- one pause that raises a verdict, and noise that never reaches the rule on weights;
 - the row cache's picked keys, and `TestTopNamesHotKeysAsText`;
 - end-to-end tests under the race detector, which only `.ci/slow` has;
-- the history after a rebuilt system range, the spare loops, `deposed_appends_delay_no_campaign`, and three kept bugs that depend on the draw;
-- a manual move to a slow node with the whole load;
+- the spare loops;
 - the recovery of `surge`, the calls of `overload-many-clients`, and how readily `TestCopies` vouches.
