@@ -233,7 +233,17 @@ func TestEachRelapseKeepsTheWeightDownForLonger(t *testing.T) {
 
 // Machines differ by up to two times, and each has spells of a few seconds in which it is up to three times as late.
 func TestNoisyMachinesAreSeldomCalledSlow(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 2))
+	falls := 0
+	for seed := range uint64(10) {
+		falls += fallsAmidNoise(t, 1+seed)
+	}
+	if falls == 0 {
+		t.Error("the noise never reaches the rule")
+	}
+}
+
+func fallsAmidNoise(t *testing.T, seed uint64) int {
+	rng := rand.New(rand.NewPCG(seed, 2))
 	m := newMesh(make([]float64, 20)...)
 	for range 100 {
 		for i := range m.queuesMs {
@@ -246,6 +256,7 @@ func TestNoisyMachinesAreSeldomCalledSlow(t *testing.T) {
 	if m.falls > 5 {
 		t.Errorf("a weight fell %d times in five minutes", m.falls)
 	}
+	return m.falls
 }
 
 func TestNoiseThatGoesFromNodeToNodeSoonLowersNoWeight(t *testing.T) {
