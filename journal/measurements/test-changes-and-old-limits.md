@@ -2,7 +2,7 @@
 
 An independent review had two jobs. It read every change to an existing test, script, checker, kept bug or expected failure from `1d66e083` to `e78270ba`.
 And it went through the tests that earlier reviews had found weakened, and left so. A verdict comes from reading, unless it names a run. All runs were on three crowded cores.
-A second review, by someone else, went on with both jobs from `e78270ba` to `57cd96a7`.
+A second review, by someone else, went on with both jobs from `e78270ba` to `d32d16d9`.
 
 ## Changes since `e78270ba`
 ### Weaker, and put back
@@ -31,6 +31,7 @@ A second review, by someone else, went on with both jobs from `e78270ba` to `57c
 | The codec no longer refuses an invalid forward | The store does, and a test demands that |
 | The made-up node in `race_test.go` takes a transaction without conditions | It would have panicked. No older test sends one |
 
+`txn_recovers_from_a_late_vote` is unchanged: [the product was fixed](../bugs/retries-of-a-commit-lock-each-other-out.md), and 20 draws pass. `TestCostlyRequests` is unchanged too, and still tolerates `UNKNOWN`.
 The saturated growth runs its old draw and two more. Disasters amid transactions have seeds of their own. The excuse for `log-far-behind` is gone.
 Expected failures became plain tests with their old workloads, or more. The rest only adds, moves, or follows new signatures.
 
@@ -78,6 +79,7 @@ Expected failures became plain tests with their old workloads, or more. The rest
 | Leases and expiry with such clocks | `TestLeasesAndExpiryAtFullDrift`, with more seeds in `.ci/slow` | 60 seeds pass |
 | The history after a rebuilt system range | Only the system's keys are left out, and one key that `merge_is_lost_unheard` must lose | All three such scripts pass |
 | Small writes behind large ones at a lagging follower | `TestLargeWritesHoldUpNoSmallOnesWhileAFollowerIsBehind`. Its first form held both rounds to the least credit, and failed: credit grows once the follower has shown its rate | 10 of 10 |
+| `TestNoisyMachinesAreSeldomCalledSlow` | Its noise must reach the rule again, in ten seeds together. The old seed is one, and each has the old limits | 10 of 10 |
 | Kept bugs that depend on the draw | All 228 that have a script in a file were run in four draws, and four escaped in some. `backlog_costs_one_lease` now allows 1.6 s for 1.7, and `outages_make_no_key_late` has three outages | Each passes 30 draws, and catches its bug in 30. It was 13 and 29 |
 
 ### Restored by fixes, or marked as open bugs already
@@ -108,7 +110,7 @@ Nothing was put back or run for:
 - `TestTransactionsOnARealCluster` with moves and splits, and the pauses that the Redis port's harness sees;
 - the tests of the router, client and transport that run in virtual time;
 - the simulator's client under load, and its shares for five replicas in unequal zones;
-- one pause that raises a verdict, and noise that never reaches the rule on weights;
+- one pause that raises a verdict;
 - the row cache's picked keys, and `TestTopNamesHotKeysAsText`;
 - end-to-end tests under the race detector, which only `.ci/slow` has;
 - the spare loops;
