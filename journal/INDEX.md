@@ -343,6 +343,7 @@ Written by `go run ./tools/journal`.
 - [`EXEC` succeeded although its watched key had been written, after a change of leader](bugs/exec-misses-a-write-after-a-change-of-leader.md)
 - [Pipelines of `EXPIRE` on long values left a range unwritable for half a minute](bugs/expire-backlog.md)
 - [A full disk refused `EXPIRE key 0`, which is a delete](bugs/expire-now-needs-room.md)
+- [One expired key made `recover` leave out a part's surviving writes](bugs/expired-key-defeats-a-baseline.md)
 - [A node whose certificate had expired was ready](bugs/expired-node-is-ready.md)
 - [A small transaction is refused as too large, for values that are gone](bugs/expired-values-still-weigh.md)
 - [A leader that was moving away handed its range to the same failed successor again and again](bugs/failed-successor-is-chosen-again.md)

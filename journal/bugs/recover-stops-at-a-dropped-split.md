@@ -32,6 +32,7 @@ When a replay has no more entries, it hashes its data over the span of each late
 The records have the generation, so an ancestor is never taken for a part. Merged and rebuilt ranges get baselines too.
 
 **Cost.** A new kind of entry, from cluster version 0.4.0 on. A leader reads each new range once, paced like its other scans, and storage keeps what is overwritten meanwhile.
+Up to 2 s of rest follow each read. So by reckoning, 64 large ranges that wait on one node delay the return of deleted keys' space by over two minutes. That was not measured. To give them up sooner would cost their baselines.
 A range that has only ever been a transaction's participant has no session to show a write, and is read once by each leader that writes to it. A recovery reads all logs of the dead ranges that have no sound copy.
 The script `merge_offer_comes_twice` showed that the entry could make a range give up a merge, so a range that is about to merge logs none.
 It also hid two kept bugs. `txn_renews_behind_a_lock` now lets it pass first. The saturated growth caught its bug in only two draws of four, and now runs three.

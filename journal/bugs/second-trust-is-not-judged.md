@@ -11,5 +11,6 @@ One with more boots could likewise replace the record of an old disk before the 
 **Fix.** A history replaces only those whose last boot it has, by number and nonce. All others are kept, judged and passed on.
 
 **Cost.** `trusted.json` and the notes have a list for each store. No release has written the earlier form. A store that is trusted again after over 32 boots keeps both records, of about 2 KB each.
+While a store runs on from one of two trusted disks, a new node that meets it before it hears of the other warns again. That was left so: the new node cannot tell whether anybody has warned yet.
 
 **Test.** `TestASecondTrustIsJudgedWhateverItsBoot`.

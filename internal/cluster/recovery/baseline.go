@@ -6,6 +6,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
@@ -66,16 +67,13 @@ func (b *builder) resume(ctx context.Context, state *statemachine.State, span ra
 		if !overlaps || len(resumed.Within(within)) > 0 || base.compare(baseline{Desc: state.Desc, Applied: state.Applied}) <= 0 {
 			continue
 		}
-		if matches, err := b.matches(ctx, state, base); err != nil {
+		later, err := b.skipTo(ctx, state, base)
+		if err != nil {
 			return err
-		} else if !matches {
+		} else if later == nil {
 			continue
 		}
-		later, err := statemachine.Load(engine.Home{Range: base.Desc.ID}, base.Records)
-		if err == nil {
-			err = b.replay(ctx, later, within)
-		}
-		if err != nil {
+		if err := b.replay(ctx, later, within); err != nil {
 			return err
 		}
 		resumed = ranges.Union(append(resumed, within)...)
@@ -88,17 +86,42 @@ func (b *builder) resume(ctx context.Context, state *statemachine.State, span ra
 	return nil
 }
 
-// matches reports whether the replay that has led to state has all of a baseline's keys, just as they were then.
-func (b *builder) matches(ctx context.Context, state *statemachine.State, base baseline) (bool, error) {
+// skipTo returns a baseline's state if the replay that has led to state has all of its live keys, just as they were then.
+// It then deletes those that had expired, since that state may know of nothing left to sweep. Otherwise it returns nil.
+func (b *builder) skipTo(ctx context.Context, state *statemachine.State, base baseline) (*statemachine.State, error) {
 	span := base.Desc.Span
 	if held, _ := span.Intersect(state.Desc.Span); held != span || b.from == nil || b.system != nil || len(b.from.Unreadable.Within(span)) > 0 {
-		return false, nil
+		return nil, nil
 	}
+	later, err := statemachine.Load(engine.Home{Range: base.Desc.ID}, base.Records)
+	if err != nil {
+		return nil, err
+	}
+	var expired []string
 	sum, err := statemachine.Hash(base.Records, func(visit func(key, value []byte) bool) error {
 		return b.merge(span, func(key, value []byte) error {
-			visit(key, value)
+			if hasExpired(value, state.Decoder(), later.Decoder()) {
+				expired = append(expired, string(key))
+			} else {
+				visit(key, value)
+			}
 			return ctx.Err()
 		})
 	})
-	return sum == base.Sum, err
+	if err != nil || sum != base.Sum {
+		return nil, err
+	}
+	for _, key := range expired {
+		b.changes[key] = change{deleted: true}
+	}
+	return later, nil
+}
+
+// hasExpired reports whether a value that was stored under one decoder is gone by a later one.
+func hasExpired(stored []byte, then, later statemachine.Decoder) bool {
+	if then.Marker != later.Marker { // Only a merge drops a marker, and it waits until no key has a deadline.
+		later = statemachine.Decoder{Marker: then.Marker, Clock: math.MaxInt64}
+	}
+	_, _, live := later.Decode(stored)
+	return !live
 }

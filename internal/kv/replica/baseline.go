@@ -16,7 +16,8 @@ const mostBaselines = 64
 type baseline struct {
 	passed  bool // The term has had a write.
 	records []engine.Record
-	data    engine.View // Set while it waits to be hashed.
+	decoder statemachine.Decoder // As of the records.
+	data    engine.View          // Set while it waits to be hashed.
 }
 
 // begin must precede each batch of writes.
@@ -31,6 +32,7 @@ func (b *baseline) begin(r *Replica) {
 	}
 	b.records = r.State.BaselineRecords()
 	if b.records != nil {
+		b.decoder = r.State.Decoder()
 		b.data = r.env.Engine.CachedView(r.State.Home.Space, r.State.Desc.Span)
 		r.env.baselines.Add(1)
 		r.env.WantBaseline(r)
@@ -58,9 +60,14 @@ func HashBaseline(r *Replica) (work func() error, done func(), wanted bool) {
 		return nil, nil, false
 	}
 	records, data := r.lead.baseline.take(r.env)
-	c := statemachine.Baseline{Records: records}
+	c, decoder := statemachine.Baseline{Records: records}, r.lead.baseline.decoder
 	work = func() (err error) {
-		c.Sum, err = statemachine.Hash(records, data.Scan)
+		c.Sum, err = statemachine.Hash(records, func(visit func(key, value []byte) bool) error {
+			return data.Scan(func(key, value []byte) bool {
+				_, _, live := decoder.Decode(value)
+				return !live || visit(key, value)
+			})
+		})
 		return errors.Join(err, data.Close())
 	}
 	done = func() {

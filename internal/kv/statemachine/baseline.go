@@ -10,7 +10,7 @@ import (
 // See journal/bugs/recover-stops-at-a-dropped-split.md.
 type Baseline struct {
 	Records []engine.Record
-	Sum     uint64 // The Hash of those and the data.
+	Sum     uint64 // The Hash of those, and of the pairs that are live by their clock. A sweep may have removed any of the others.
 }
 
 // maxBaselineBytes bounds the records. Only locks that the range was born with can reach it.

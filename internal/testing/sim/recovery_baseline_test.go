@@ -25,6 +25,42 @@ func TestARecoveryReplaysNothingPastADroppedWrite(t *testing.T) {
 	}
 }
 
+// The copy has a key that was swept before the baseline.
+func TestARecoveryReplaysAPartPastADroppedSweep(t *testing.T) {
+	for name, gap := range map[string]string{
+		"by the part":         "split m\nwait 20s",
+		"by the parent":       "wait 20s\nsplit m",
+		"after a dropped put": "put n again ttl=1s\nwait 20s\nsplit m",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := recoverPastDropped(t, plainProfile(4), "put x old\nput n brief ttl=15s\nput o lasting ttl=1h\nwait 5s\nkeep-data n1\n"+gap)
+			if got := s.run("get x\nget o"); got != "get x: ok new\nget o: ok lasting\n" {
+				t.Errorf("a write is lost:\n%s", got)
+			}
+			if got := s.run("get n"); strings.Contains(got, "ok") {
+				t.Errorf("the expired key is back: %s", got)
+			}
+		})
+	}
+}
+
+// A merged range has no marker, so it would take the header of the copy's expired key for a value.
+func TestARecoveryReplaysAPartPastADroppedSweepAndMerge(t *testing.T) {
+	p := plainProfile(4)
+	p.merging, p.settings.HastyMerges = true, true
+	s := recoverPastDropped(t, p, `put x old
+		put n brief ttl=15s
+		wait 5s
+		keep-data n1
+		split m t
+		wait 30s
+		merge r4
+		wait 5s`)
+	if x, n := s.run("get x"), s.run("get n"); x != "get x: ok new\n" || strings.Contains(n, "ok") {
+		t.Errorf("want the new x, and no n:\n%s%s", x, n)
+	}
+}
+
 const allAsOld = "cluster-version 0.3.0 n1 n2 n3 n4\n"
 
 func TestARecoveryReplaysAPartWithoutABaseline(t *testing.T) {
@@ -64,22 +100,30 @@ func TestAReplayFromBaselinesGivesWhatTheReplicasHad(t *testing.T) {
 }
 
 func recoverPastADroppedSplit(t *testing.T, beforeSplit string) *script {
-	s := newScript(t, plainProfile(4))
-	s.run(`put x old
+	return recoverPastDropped(t, plainProfile(4), `put x old
 		wait 5s
 		keep-data n1
-		` + beforeSplit + `split m
+		`+beforeSplit+`split m`)
+}
+
+// recoverPastDropped takes a history that keeps a copy, and ends with a range that begins at m.
+func recoverPastDropped(t *testing.T, p profile, history string) *script {
+	s := newScript(t, p)
+	s.run(history + `
 		wait 1s
 		fill a kib=400
 		wait 5s
 		put x new
 		wait 2s
 		plan-unwell dead-after=1h paused`)
-	s.recoverWithout(func() {
+	report := s.recoverWithout(func() {
 		for _, n := range s.nodes {
 			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.desc.Span.Start == "m" })
 		}
 		s.run("wait 5s")
 	})
+	if report.Rebuilt == 0 {
+		t.Fatal("nothing was rebuilt")
+	}
 	return s
 }
