@@ -200,6 +200,7 @@ Written by `go run ./tools/journal`.
 - [A key can expire early if its leader and a follower are frozen together, and all machines then reboot](bugs/leader-frozen-with-its-witness-expires-a-key-early.md)
 - [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)
 - [On cores that are shared, writers of large values still hold up a light client](bugs/light-client-waits-among-large-writers.md)
+- [A transaction with exactly 3 MiB on one key is refused](bugs/limit-on-one-key-counts-the-encoding.md)
 - [Transactions that write, and return megabytes, end as `UNKNOWN` in a crowd](bugs/long-replies-end-transactions-unknown.md)
 - [A range whose majority needs a voter that is far behind in the log is down until that has caught up](bugs/majority-waits-for-a-backlog.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)

@@ -19,6 +19,8 @@ In one run, none of three times 34 such `MULTI`s ended as `UNKNOWN`. From 9 to 1
 
 **Cost.** An `EXEC` that writes, is weighed and returns over 64 KiB takes one more attempt.
 
-**What is left.** Scripts, the Go client's transactions and those with up to four values have only the reserve. No test shows that it runs out for them.
+**What is left.** Scripts, the Go client's transactions and those with up to four values have only the reserve.
+Of 100 transactions from the Go client, each with a put and 30 gets of 1 MB, 46 ended as unknown. A script's reply has at most 1 MiB, so scripts take more: 300 at once lost no reply, but 300 pipelines of ten, over 30 ranges, lost 678 of 9,000 in three rounds.
 
 **Test.** `TestTransactionsWithLongRepliesAreServedOrRefused`, for what is mended.
+`TestScriptsWithLongRepliesAreServedOrRefused` and `TestGoTransactionsWithLongRepliesAreServedOrRefused` are expected to fail, with `-heavy-bugs`. They count only replies that were dropped, and not those that came too late.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAKeyThatIsWatchedAgainCountsOnce`.
 
-**Seen with it, once each, and left.** A transaction's limits count its encoding, so exactly 3 MiB on one key is refused. `EXPIRE k 0` is refused on a full disk, although it deletes. The Redis port takes a time to live of over 200 years for 200, as libraries that mean "for ever" need.
+**Seen with it, once each, and left.** A transaction's limits count its encoding, so [exactly 3 MiB on one key is refused](limit-on-one-key-counts-the-encoding.md). `EXPIRE k 0` is refused on a full disk, although it deletes. The Redis port takes a time to live of over 200 years for 200, as libraries that mean "for ever" need.

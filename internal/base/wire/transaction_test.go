@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestCheckingALargeTransactionCopiesNoKey(t *testing.T) {
@@ -15,6 +17,21 @@ func TestCheckingALargeTransactionCopiesNoKey(t *testing.T) {
 	var err error
 	if n := testing.AllocsPerRun(1, func() { err = large.Check() }); err != nil || int(n) >= len(large.Steps)/2 {
 		t.Errorf("%v, after %v allocations", err, n)
+	}
+}
+
+func TestATransactionMayHaveThreeMiBOnOneKey(t *testing.T) {
+	if knownbug.Expect(t, "limit-on-one-key-counts-the-encoding", "3 MiB of keys and values are refused: .* on one key") {
+		return
+	}
+	for _, puts := range []int{3, MaxTransactionItems} {
+		var full Transaction
+		for range puts {
+			full.Steps = append(full.Steps, Step{Op: Put, Key: []byte("k"), Value: make([]byte, 3<<20/puts-len("k"))})
+		}
+		if err := full.Check(); err != nil {
+			t.Errorf("%d puts with 3 MiB of keys and values are refused: %v", puts, err)
+		}
 	}
 }
 

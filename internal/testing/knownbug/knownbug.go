@@ -44,6 +44,17 @@ func Expect(t *testing.T, name, symptom string) (done bool) {
 	return true
 }
 
+var heavy = flag.Bool("heavy-bugs", false, "run the tests of open bugs that overload a machine")
+
+// ExpectHeavy is Expect for a test that is skipped without -heavy-bugs.
+func ExpectHeavy(t *testing.T, name, symptom string) (done bool) {
+	t.Helper()
+	if !*heavy && os.Getenv(runningVariable) == "" {
+		t.Skip("runs with -heavy-bugs")
+	}
+	return Expect(t, name, symptom)
+}
+
 func run(ctx context.Context, t *testing.T, name string) (output []byte, err error) {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	test := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.run="+pattern, "-test.timeout="+flag.Lookup("test.timeout").Value.String())
