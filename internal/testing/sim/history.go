@@ -227,6 +227,11 @@ func replayWrites(effects []effect, state *statemachine.State, writes statemachi
 			}
 			effects, judged[w.ID] = append(effects, effect{w.ID, resp, old.Found && live, held}), true
 		}
+		for _, op := range batch.Ops { // A transaction also changes keys that no write has named, and later ones test them.
+			if op.Kind == engine.PutData || op.Kind == engine.DeleteData {
+				values[string(op.Key)] = statemachine.Value{Bytes: bytes.Clone(op.Value), Found: op.Kind == engine.PutData}
+			}
+		}
 		all, batch.Ops = all[1:], nil
 	})
 	return effects
