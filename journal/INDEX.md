@@ -192,6 +192,7 @@ Written by `go run ./tools/journal`.
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
+- [A range that is frozen for a merge waits for a range that is no longer its neighbour](bugs/frozen-range-needs-a-former-neighbour.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
@@ -602,6 +603,7 @@ Written by `go run ./tools/journal`.
 - [A repair stamped a bad sector as sound, and the next start lost the whole log](bugs/repair-stamps-a-bad-sector-as-sound.md)
 - [A repeated `recover` lost a write that one run keeps](bugs/repeated-recovery-loses-a-write.md)
 - [A replaced planner changed the member list, and the next never learned of it](bugs/replaced-planner-changes-the-member-list.md)
+- [The simulator's check forgot some keys of transactions, and reported a wrong answer](bugs/replay-forgets-a-transactions-keys.md)
 - [A split that never committed was taken for one that did, and lost writes](bugs/replicas-differ-in-their-records.md)
 - [An `MGET` within a script or `MULTI` took a node far past its memory](bugs/reply-within-a-script-passes-the-memory.md)
 - [A report on which the planner panicked would have been sent for ever](bugs/report-that-panics-is-repeated.md)

@@ -19,6 +19,8 @@ That is a short, ordinary error on a connection that stays open, so no library r
 We weighed sparing a client that has read the key meanwhile, or watches another. But a loop may read before it watches, or choose its key anew.
 
 **Cost.** Other clients that write `EXEC` in capitals and do not greet, such as redis-py 4, hear of the doubt twice. The second time may be much later, and in a pool another caller's. Nothing of that caller's applies.
+An independent test showed that it can reach a third. Neither library sends `UNWATCH` after the error, so the connection's next transaction is null even if it has no `WATCH`: redis-py raises `WatchError`, and phpredis returns `false`.
+We kept that. A caller that ignores the error of its `WATCH` sends the same bytes, and would otherwise overwrite what it meant to watch. A null `EXEC` says truly that nothing applied.
 
 **What is left.** `exec()` itself still hides the error, [within `pipeline()`](phpredis-hides-an-exec-amid-a-pipeline.md) and [outside it](phpredis-misreads-a-lone-unknown-exec.md).
 So a program can still apply twice if it repeats a transaction without `WATCH`, or on another connection, or ignores what `watch()` throws.

@@ -35,6 +35,10 @@ The three seeds that failed at `292dc0cd` are [mended](../decisions/behind-or-st
 **At `50ce3b88`,** three of 12,000 seeds failed. All are mended: [72001350](simulator-keeps-an-old-queue.md), [72004765](leader-that-cannot-commit-tells-an-old-clock.md) and [72011362](full-leader-awaits-a-stalled-successor.md).
 Seed 172 of `TestLeasesAndExpiryAtFullDrift` was [a leader that polled for ever](deaf-leader-polls-for-ever.md), and is mended too.
 
+**At `5edb4baf`,** three of 26,500 seeds failed. One was [a mistake of the check](replay-forgets-a-transactions-keys.md), and one [a frozen range](frozen-range-needs-a-former-neighbour.md).
+In 73009161 a move's last joint step had committed, but only the replaced leader knew, and that was cut off. Two of the three new voters had just rebooted. To them it was still a voter, so their doubt waited for it.
+The manual lists that wait after a reboot. The check goes by the committed voters, and so did not excuse it. Neither was changed.
+
 **Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.
 
 Seed 1000000005286 was [a late repair](changing-planners-repair-late.md), and no silence.
