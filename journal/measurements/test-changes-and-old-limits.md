@@ -2,7 +2,7 @@
 
 An independent review had two jobs. It read every change to an existing test, script, checker, kept bug or expected failure from `1d66e083` to `e78270ba`.
 And it went through the tests that earlier reviews had found weakened, and left so. A verdict comes from reading, unless it names a run. All runs were on three crowded cores.
-A second review, by someone else, went on with both jobs from `e78270ba` to `d32d16d9`.
+A second review, by someone else, went on with both jobs from `e78270ba` to `b7e41110`.
 
 ## Changes since `e78270ba`
 ### Weaker, and put back
@@ -24,6 +24,7 @@ A second review, by someone else, went on with both jobs from `e78270ba` to `d32
 |---|---|
 | A starved node's queue shrinks when a milder fault replaces another | Right: that work was still charged at a speed which had ended. No check excuses more, and a queue that the product causes still counts |
 | The simulator leaves a log its parity if old rot follows its end | Right, and narrow. The refusal must name a sector that was flipped, past the end, and the log must open with its parity |
+| The simulator's replay keeps every key that a transaction changes | Right, and as strict. It now holds what a replica's engine would. It only makes claims, and the rules that judge them are the same |
 | `hideCopyOfB` also takes the tripwire out of the cache | As strict. Otherwise the new sign would stand in for the older defences. It has a test of its own |
 | `short-freezes-go-unseen` has a new script | A second defence saves the old one, which misses the bug in 8 draws of 8, and still runs. The new one catches it in 4 of 4 |
 | `TestASalvageOnAFullDiskEnds` checks the first healing on a copy | Every assertion is kept. A test that deletes restart the salvage went with that mechanism: its successor demands the room without a restart, and all other data |
