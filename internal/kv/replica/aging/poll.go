@@ -81,6 +81,9 @@ func (p *Poll) Ask(now clock.Time) (due bool, next clock.Time) {
 // while a majority has yet to answer, or for a while if a voter that is live could change it.
 func (p *Poll) Result(r Range, live func(ranges.Replica) bool, now clock.Time) (since clock.Time, final bool) {
 	alone, agreed := p.vouched(r)
+	if p.lagExplains(r, agreed) {
+		r.Doubt = 0
+	}
 	since = r.choose(min(alone, cmp.Or(r.Applied, clock.Never)), agreed, now)
 	return since, p.final(r, r.choose(alone, agreed, now), live, now) || mutant.On("expiry-polls-nobody")
 }
@@ -91,6 +94,21 @@ func (r Range) choose(alone, agreed, now clock.Time) clock.Time {
 		return alone
 	}
 	return agreed
+}
+
+// lagExplains reports whether each voter that gives a time as late as agreed has seen entries come late, while the
+// one with the earliest boot clock's time has not. Their receipts then say nothing against that clock's rate.
+func (p *Poll) lagExplains(r Range, agreed clock.Time) bool {
+	var first *answer
+	for i, a := range p.answers {
+		if a.age.Measured && !a.position().Before(r.Wrote) && (first == nil || a.since(r) < first.since(r)) {
+			first = &p.answers[i]
+		}
+	}
+	return first != nil && !slices.ContainsFunc(p.answers, func(a answer) bool {
+		t := p.since(a, r)
+		return t >= agreed && t != clock.Never && a.age.Steady <= first.age.Steady
+	})
 }
 
 func (p *Poll) final(r Range, since clock.Time, live func(ranges.Replica) bool, now clock.Time) bool {
