@@ -83,7 +83,7 @@ func (c *Clock) Applied(o *view.Own, serves bool) {
 func Age(o *view.Own, now aging.Moment) wire.Age {
 	age := aging.Decode(o.Receipt()).Age(now)
 	if age.Measured && !mutant.On("fast-voter-tells-its-own-age") {
-		age.Length = o.Peers.Discount(age.Length)
+		age.Length = o.Peers.Discount(age.Length, now.Boot)
 	}
 	return age
 }
