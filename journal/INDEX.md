@@ -197,6 +197,7 @@ Written by `go run ./tools/journal`.
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
+- [One follower that took a write late made keys late after an outage](bugs/late-receipt-shortens-an-outage.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A key can expire early if its leader and a follower are frozen together, and all machines then reboot](bugs/leader-frozen-with-its-witness-expires-a-key-early.md)
 - [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)
@@ -530,6 +531,7 @@ Written by `go run ./tools/journal`.
 - [The padded `QUEUED` made three libraries apply a transaction twice](bugs/padded-queued-breaks-old-libraries.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
+- [A clock that had gained, and was right again, expired keys early at the next election](bugs/past-gain-comes-back-at-an-election.md)
 - [A pause of a node made valid passwords fail](bugs/pause-lapses-passwords.md)
 - [A paused backup lengthens times to live](bugs/paused-backup-lengthens-times-to-live.md)
 - [A pause of the backup command lengthened times to live](bugs/paused-backup-lengthens-ttls.md)
