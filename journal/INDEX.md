@@ -192,7 +192,6 @@ Written by `go run ./tools/journal`.
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
-- [A range that is frozen for a merge waits for a range that is no longer its neighbour](bugs/frozen-range-needs-a-former-neighbour.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
@@ -386,6 +385,7 @@ Written by `go run ./tools/journal`.
 - [A write applied twice if a frozen node's peers had been replaced](bugs/frozen-node-outlives-its-peers.md)
 - [A write applied twice if a frozen node's witnesses had restarted](bugs/frozen-node-outlives-its-witnesses.md)
 - [A write applied twice if a node's clock stood still while it held an attempt](bugs/frozen-node-repeats-a-write.md)
+- [A range that was frozen for a merge waited for a range that was no longer its neighbour](bugs/frozen-range-needs-a-former-neighbour.md)
 - [One full disk and one sick node left a range silent](bugs/full-disk-beside-a-sick-node.md)
 - [A full follower got neither a copy nor the entries of an emptied range](bugs/full-follower-gets-neither-copy-nor-entries.md)
 - [A full leader waited for ever for a successor that was gone](bugs/full-leader-awaits-a-lost-successor.md)

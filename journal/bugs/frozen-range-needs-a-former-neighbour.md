@@ -1,13 +1,13 @@
-# A range that is frozen for a merge waits for a range that is no longer its neighbour
+# A range that was frozen for a merge waited for a range that was no longer its neighbour
 
-Status: open.
+**How it showed.** The simulator found it in one of 1,500 new seeds with merges. A range had a leader and all five voters, as had its left neighbour, and served nothing for as long as a third range had no majority.
 
-**How it shows.** The simulator found it in one of 1,500 new seeds with merges. A range had a leader and all five voters, as had its left neighbour, and served nothing for as long as a third range had no majority.
-
-**Cause.** A frozen range asks whoever has the key at which its neighbour began, and walks right from there. If that neighbour has split meanwhile, it needs every part in turn.
+**Cause.** A frozen range asked whoever had the key at which its neighbour began, and walked right from there. If that neighbour had split meanwhile, it needed every part in turn.
 
 **Wrong guess.** We first blamed a restore's gate, since the trace has requests for one. Printing the leader's state showed an open gate and no lease. The freeze was 30 s old.
 
-**Not yet tried,** for lack of time. The range could ask the one that ends where it starts. That needs a way to route to the keys just below a key, and a proof that this answer alone decides the merge.
+**Fix.** The walk begins at a key just below the frozen range's own start. A verdict depends only on the range that answers, and not on the way to it, so the protocol is the same, and nodes of 0.3.0 answer as before.
 
-**Test.** The script `merge_needs_only_its_neighbour`, which is expected to fail. It passes if the first part keeps its majority.
+**What is left.** That key ends in eight bytes of 0xff, and not 4 KiB of them, since a repeated offer must stay small for links that lose large packets. A split at an even closer key leaves one more part to ask.
+
+**Test.** The script `merge_needs_only_its_neighbour`, which failed before. It was not shown on real nodes.

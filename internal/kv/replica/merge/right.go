@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"strings"
+
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -64,9 +66,21 @@ func (m *Merger) driveRight() {
 	case !r.reading.done:
 	case heard == nil || !m.conclude(heard, freeze):
 		if m.Due(r.callAt) {
-			m.offer(freeze.LeftStart, freeze)
+			m.offer(max(freeze.LeftStart, justBefore(m.Desc().Span.Start)), freeze)
 		}
 	}
+}
+
+// justBefore returns a key close below start, which is not empty. If the neighbour has split, that finds its last part, so
+// the others need not answer. The very last key would take 4 KiB, and askNext leads on from any earlier one.
+func justBefore(start string) string {
+	key := []byte(start)
+	last := len(key) - 1
+	if key[last] == 0 {
+		return start[:last]
+	}
+	key[last]--
+	return string(key) + strings.Repeat("\xff", max(0, min(8, wire.MaxKeyBytes-len(key))))
 }
 
 // conclude acts on the answer to an offer, unless that leaves it undecided.
