@@ -610,7 +610,6 @@ Written by `go run ./tools/journal`.
 - [An `MGET` within a script or `MULTI` took a node far past its memory](bugs/reply-within-a-script-passes-the-memory.md)
 - [A report on which the planner panicked would have been sent for ever](bugs/report-that-panics-is-repeated.md)
 - [Reports that had shrunk never grew again if every answer was slow](bugs/reports-stay-small.md)
-- [A leader that could not commit left a write unanswered behind its own Resolves](bugs/resolves-keep-a-write-unanswered.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on](bugs/restart-forgets-a-jammed-link.md)
 - [A restore that was run again after a recovery exited with 0, and lacked keys](bugs/restore-ends-well-after-a-recovery.md)
 - [A restore that met a merge closed the cluster for good](bugs/restore-meets-a-merge.md)
@@ -669,6 +668,7 @@ Written by `go run ./tools/journal`.
 - [A follower on a slow link filled its leaders' disks](bugs/slow-follower-fills-its-leaders-disk.md)
 - [A cluster of busy, small machines does not stay even](bugs/slow-machines-never-stay-even.md)
 - [A slow node keeps its leaders while its peers are busy](bugs/slow-node-among-busy-ones.md)
+- [On a slow disk, writes that waited for a receipt were refused again and again](bugs/slow-receipt-refuses-writes.md)
 - [Storage that is slow to answer is taken for hung, and no backup to it succeeds](bugs/slow-storage-taken-for-hung.md)
 - [A range with slow voters never elected a leader](bugs/slow-voters-elect-nobody.md)
 - [During an upgrade a snapshot took a forked log, although a member could prove the fork](bugs/snapshot-asks-only-its-sender.md)

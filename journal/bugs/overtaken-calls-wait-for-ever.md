@@ -11,8 +11,9 @@ The mistake itself is in 0.3.0, where only a new leader, or one that may have be
 **Wrong guesses.** We first took the appends that were sent again and again for the fault, but the follower's disk was still stalled. We then looked among the calls that wait for a lock. Printing the queue showed it.
 Two scripts passed without the fix, since a script's client gives up by itself.
 
-**Fix.** The queue finds its oldest call behind those that were put ahead, and refuses from there (`callQueue.oldest`). Reads have the same queue, and the same fix.
+**Fix.** A call that goes ahead counts as having arrived no later than those behind it. So the queue stays in order of arrival. Reads have the same queue, and the same fix.
+Two seeds showed the bug, and it was mended twice. The other fix searched the queue for its oldest call, and was taken out again.
 
-**Cost.** A leader with a queue walks past the calls that were put ahead, and past those that arrived in one turn. It was not measured.
+**Cost.** A Decide that meets a queue which has been shut for half a second is refused with that, and gets no half second of its own.
 
-**Test.** `TestAWriteThatIsOvertakenIsStillRefusedInTime` in the simulator, which got no answer before. It was not shown on real nodes.
+**Tests.** `TestCallsThatGoAheadKeepAQueueInOrderOfArrival`, and `TestAWriteThatIsOvertakenIsStillRefusedInTime` in the simulator, which got no answer before. It was not shown on real nodes.
