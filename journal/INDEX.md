@@ -196,7 +196,6 @@ Written by `go run ./tools/journal`.
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
-- [One follower that took a write late made keys late after an outage](bugs/late-receipt-shortens-an-outage.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A key can expire early if its leader and a follower are frozen together, and all machines then reboot](bugs/leader-frozen-with-its-witness-expires-a-key-early.md)
 - [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)
@@ -453,6 +452,7 @@ Written by `go run ./tools/journal`.
 - [A late manifest destroys the next backup in that place](bugs/late-manifest.md)
 - [A node that is late gets each write many times](bugs/late-node-gets-each-write-many-times.md)
 - [With one node dead and one late, a light client is refused as overload](bugs/late-peer-taken-for-overload.md)
+- [One follower that took a write late made keys late after an outage](bugs/late-receipt-shortens-an-outage.md)
 - [A late successor cost an evicted leader's range an election](bugs/late-successor-costs-an-election.md)
 - [A leader that stepped down for a better majority won again at once](bugs/leader-of-a-stalled-majority-wins-again.md)
 - [A leader that could reach no spare node tried the same repair for ever](bugs/leader-reaches-no-target.md)

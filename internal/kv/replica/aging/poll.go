@@ -107,7 +107,8 @@ func (p *Poll) lagExplains(r Range, agreed clock.Time) bool {
 	}
 	return first != nil && !slices.ContainsFunc(p.answers, func(a answer) bool {
 		t := p.since(a, r)
-		return t >= agreed && t != clock.Never && a.age.Steady <= first.age.Steady
+		lagged := a.age.Steady > first.age.Steady || a.age.Slip >= mostSlip && first.age.Slip < mostSlip
+		return t >= agreed && t != clock.Never && !lagged
 	})
 }
 

@@ -61,6 +61,7 @@ type Clock struct {
 	anew      bool          // The next receipt is to void all earlier ones. See Keeper.AllowForFreeze.
 	slip      time.Duration // The least Slip of the next receipt. See Keeper.compareClocks.
 	laggedIn  ranges.Term   // Of the last entry that came much later than its reading says.
+	backlog   aging.Backlog
 
 	// The next receipt is to void that of a voter which is silent. All that fell silent before missedAt are seen to. See noteSilence.
 	missesVoter bool
@@ -106,11 +107,11 @@ func (c *Clock) ReceiptAfter(o *view.Own, entries []*raftpb.Entry, old string, n
 			c.anew, c.missesVoter, c.slip = false, false, 0
 			return aging.Receipt{}.Then(at, writes.Reading, now()).Encode()
 		case at.Term >= o.Term:
-			next := aging.Decode(old).Then(at, writes.Reading, now())
+			next := c.backlog.Then(aging.Decode(old), at, writes.Reading, c.slip, now())
 			if next.Steady == at.Index {
 				c.laggedIn = at.Term
 			}
-			next.Slip, c.slip = max(next.Slip, c.slip), 0
+			c.slip = 0
 			c.noteSilence(o)
 			if c.missesVoter {
 				next.Steady, c.missesVoter = at.Index, false
