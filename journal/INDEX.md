@@ -733,6 +733,7 @@ Written by `go run ./tools/journal`.
 - [`verify` never ends if a node restarts while ranges keep splitting](bugs/verify-waits-for-splits.md)
 - [Tests in virtual time crashed the race detector now and then](bugs/virtual-time-crashes-the-race-detector.md)
 - [A range refuses everything while a voter that it needs is a lease late](bugs/voter-a-lease-late-is-taken-for-dead.md)
+- [A voter skips its backlog although it has no room for the snapshot](bugs/voter-skips-without-room.md)
 - [A voter took the term from the candidate that it had just voted for](bugs/voter-takes-the-term.md)
 - [Voters whose votes were slow took each other's terms for ever](bugs/voters-outwait-each-other.md)
 - [Voters waited for a candidate that did not hear their votes](bugs/voters-wait-for-a-deaf-candidate.md)

@@ -18,7 +18,7 @@ That is about 9 s at 1 Gbit/s, so lowering the setting does not help. A cluster 
 **What avoids it.** `/readyz` fails until the node has caught up, so a rolling restart that waits for it is safe.
 
 **Fix.** While writes wait for such a voter, the leader measures its pace every 500 ms. If the rest would take over a second, it sends the usual invitation to skip: see `logonly.ShouldSkip`.
-To the voter that is as if the leader had dropped those entries. So no message, format or rule of safety is new, and it needs no new cluster version.
+To the voter that is as if the leader had dropped those entries. So no rule of safety is new. The invitation [names the size of the copy](voter-skips-without-room.md), which needs cluster version 0.4.
 The leader also proposes no split, merge or move while it needs a voter that is over 1 MiB behind, since a bare log could not commit that.
 
 **What a review found.** The first version passed all the simulator's random runs, and was unsafe. If the voter that had the second copy came back with an old disk, both followers had backlogs, and both skipped in the same lap.
@@ -40,7 +40,7 @@ The leader's note of a second copy was out of date, and [the check for that](two
 **What is left.** The range waits for the backlog:
 - If that is under 1 MiB, or under a sixteenth of the range. That takes over 5 s only on a slow link, or if many such ranges share one.
   To mend it, a voter would have to fill a gap in its log from the old entries, and a log cannot have a gap.
-- If the voter's disk is full, or another voter has no data. That is on purpose.
+- If the voter's disk has no room for a second copy and the log, or another voter has no data. That is on purpose.
 - While the voter applies entries more slowly than they arrive, since it skips only once it has applied what it knows to have committed. That was read in the code, and not tried.
 - Wherever [a voter that needs a snapshot](majority-waits-for-a-snapshot.md) cannot help either.
 

@@ -58,6 +58,9 @@ const (
 	// LogOnlyVoter is wire.KindSkip, by which a voter comes to acknowledge entries without data, and wire.KindTail.
 	LogOnlyVoter = V0_3
 
+	// SizedSkips is wire.Message.CopyBytes, without which no voter is invited to skip entries that it could still be sent.
+	SizedSkips = V0_4
+
 	// BackedLogs is raftlog.State.Backed, by which a replica that has restarted may still invite such a voter.
 	BackedLogs = V0_3
 

@@ -107,6 +107,7 @@ func messages() []Message {
 		{Kind: KindAskSum, Range: 9, From: 1, To: 2, Sum: &Sum{Term: 3, After: 4, Through: 5}},
 		{Kind: KindLull, Range: 9, From: 1, To: 2, Lull: new(filled[Lull]())},
 		{Kind: KindSkip, Range: 9, From: 1, To: 2, Extra: filled[Extra](), Desc: testDesc, Sum: new(filled[Sum]())},
+		{Kind: KindSkip, Range: 9, From: 1, To: 2, Extra: filled[Extra](), Desc: testDesc, Sum: new(filled[Sum]()), CopyBytes: 1 << 30},
 		{Kind: KindAskAge, Range: 9, From: 1, To: 2},
 		{Kind: KindAge, Range: 9, From: 1, To: 2, Age: new(filled[Age]())},
 		{Kind: KindSum, Range: 9, From: 1, To: 2, Sum: new(filled[Sum]())},

@@ -36,10 +36,11 @@ func (r *Replica) inviteLogOnly(to ranges.ReplicaID) {
 func (r *Replica) inviteOverBacklog(to ranges.ReplicaID, node ranges.NodeID) {
 	l := r.lead
 	(*raftStorage)(r).recall(node, new(raftlog.Recall), func() {
-		if r.lead != l || r.Settings.ClusterVersion < version.LogOnlyVoter {
+		if r.lead != l || r.Settings.ClusterVersion < version.SizedSkips {
 			return
 		}
 		if m := r.invitation(); logonly.AllowsSkip(&m) && logonly.Counts(&r.Own, r.Log.Last()) == r.Log.Last() {
+			m.CopyBytes = r.State.Size.Credible()
 			r.sendTo(to, m)
 		}
 	})

@@ -39,7 +39,7 @@ func (h *logOnlyHost) invited(from ranges.NodeID, m *wire.Message) {
 	if w := s.waiting.byRange[id]; w != nil {
 		previous = w.voter
 	}
-	if outline == nil || (previous != nil && !skips) || !h.beginWait(outline) {
+	if outline == nil || (previous != nil && !skips) || !h.hasRoomFor(m.CopyBytes) || !h.beginWait(outline) {
 		return
 	}
 	w := s.waiting.byRange[id]
@@ -54,6 +54,12 @@ func (h *logOnlyHost) invited(from ranges.NodeID, m *wire.Message) {
 	}
 	s.addSources(w, append(slices.Clone(m.Desc.Replicas), ranges.Replica{ID: m.From, Node: from})...)
 	s.deliverEarlyMessages(w.voter)
+}
+
+// hasRoomFor reports whether a snapshot that a skip would make necessary will be accepted. That must hold
+// when the voter's log has grown to its bound, and when the snapshot is no longer a rescue.
+func (h *logOnlyHost) hasRoomFor(copyBytes int64) bool {
+	return copyBytes <= 0 || h.room == nil || copyBytes <= h.room().ForVoter(ranges.Repair)-h.maxHeld()
 }
 
 // beginWait sees that the range has a waitingReplica, and reports whether it could. A running replica makes way as for
@@ -103,8 +109,10 @@ func (h *logOnlyHost) boundLogs() {
 	for _, r := range h.waiting.voters {
 		held += r.Log.BytesAfter(0)
 	}
-	h.node.LogOnlyFull = held > max(h.node.Log.LimitBytes()/2, leastLogOnlyBytes)
+	h.node.LogOnlyFull = held > h.maxHeld()
 }
+
+func (h *logOnlyHost) maxHeld() int64 { return max(h.node.Log.LimitBytes()/2, leastLogOnlyBytes) }
 
 // turnAway answers a request for a waiting replica. Its voter knows the leader, but must not see the request: it
 // has no sessions, and would tell the retry of a write from before a split that the write did not apply.

@@ -71,6 +71,8 @@ func (n *node) room() ranges.Room {
 		room.Free = 100 << 20
 	case n.full:
 		room.Free = 200 << 20
+	case n.nearlyFull && n.spareBytes != 0:
+		room.Free = room.Reserve + n.spareBytes
 	case n.nearlyFull:
 		room.Free = 900 << 20
 	}
