@@ -25,4 +25,5 @@ A quarter of it is system calls, since each request has a packet to itself. Hand
 
 **Not yet tried.** A smaller state for each route, for which 500 bytes are allocated besides its descriptor. Lists of leads that hold only what has changed.
 
-**Test.** Only that run shows it. `router/crowd_test.go` bounds the costs that were mended.
+**Test.** `TestACrowdCarriesWhatAFewClientsDo` is expected to fail, with `-heavy-bugs`. It gives the load one core and an eighth of the requests, so a restart costs that core eight times as much.
+On a busy machine 4 clients failed no request, and 1,000 failed 752,199 and took 70 s to restart. `router/crowd_test.go` bounds the costs that were mended.

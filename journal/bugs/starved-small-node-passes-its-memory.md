@@ -23,4 +23,4 @@ So we added no further mechanism. Go clients of 0.2.0, and the case of 256 MiB, 
 
 A peak of 322 MiB in `TestCostlyRequests` was at first put down to this bug. It had [another cause](programs-read-before-they-pay.md), which is fixed.
 
-**Test.** None shows it every time.
+**Test.** None is expected to fail, since nobody has repeated it on this code. The two above would fail if it came back.

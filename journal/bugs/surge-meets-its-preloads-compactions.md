@@ -28,4 +28,5 @@ We first blamed the short rounds and their budget. The rows above clear the budg
 
 **Why it is not mended.** A wait in the benchmark would hide what a starved node does after a bulk load. The mend is to pace compactions by their CPU, which has to be measured on machines of 4 cores.
 
-**Test.** Only that run shows it.
+**Test.** Only that run shows it. A smaller test was tried once, with 2 GB held in memory, on four cores of a busy machine, and was not kept.
+Its nodes served 29,600 requests a second just after the preload and 18,200 after a rest of 40 s, so it did not show the bug.
