@@ -32,3 +32,5 @@ Those runs applied the rule to Decides too, and in one the largest transaction w
 The test still tolerates `UNKNOWN`: a node can slow down after it has taken a write, as on a crowded machine.
 
 **Test.** `TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown`, which is expected to fail, and often passes.
+
+**The refusal of late rewrites was undone.** It went by one time to apply for the whole node. An independent test showed that one slow range then got long `EXPIRE`s and `APPEND`s refused in its leader's sound ranges. A time for each range was not tried.

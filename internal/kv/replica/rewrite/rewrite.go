@@ -50,12 +50,6 @@ const (
 	rewriteWait = 250 * time.Millisecond
 )
 
-// A Node is what the Ledgers of one node share.
-type Node struct {
-	atomic.Int64              // The bytes of their unapplied rewrites.
-	took         atomic.Int64 // A time.Duration: a falling maximum of how long their entries have taken to apply. A race only loses a sample.
-}
-
 // A Ledger is one leader's count of its unapplied rewrites.
 //
 // Invariant: unapplied is the sum over entries, and node that of all leaders' unapplied.bytes.
@@ -63,7 +57,7 @@ type Node struct {
 type Ledger struct {
 	*view.Leader
 	cache Cache
-	node  *Node
+	node  *atomic.Int64
 	limit int64
 
 	entries   []rewriteEntry // Unapplied, and with some weight.
@@ -73,7 +67,6 @@ type Ledger struct {
 
 type rewriteEntry struct {
 	index ranges.Index
-	at    clock.Time
 	weight
 }
 
@@ -101,7 +94,7 @@ type Cache interface {
 
 // NewLedger returns that of a leader which has just been elected. node is the sum that all the leaders on its node keep.
 // limit is the node's share of MaxBytes.
-func NewLedger(l *view.Leader, cache Cache, node *Node, limit int64) Ledger {
+func NewLedger(l *view.Leader, cache Cache, node *atomic.Int64, limit int64) Ledger {
 	return Ledger{Leader: l, cache: cache, node: node, limit: limit}
 }
 
@@ -169,16 +162,6 @@ func (w *Ledger) Refuses(d *Draft, req *wire.Request) bool {
 	return rewrites
 }
 
-// WouldBeLate reports whether req rewrites a long value, and its deadline could find it in the log, behind the node's other rewrites.
-// Its client could then not know its outcome. A transaction's part is spared, since those others may be its own.
-func (w *Ledger) WouldBeLate(d *Draft, req *wire.Request) bool {
-	if req.Op.OfTransaction() || w.node.Load() < wire.MaxValueBytes || req.Deadline > w.Now().Add(2*time.Duration(w.node.took.Load())) {
-		return false
-	}
-	bytes, _ := w.rewrites(d, req)
-	return bytes > engine.SmallValueBytes
-}
-
 // Delays reports whether req is to wait until some of those before it have applied.
 func (w *Ledger) Delays(d *Draft, req *wire.Request, arrived clock.Time) bool {
 	return w.Refuses(d, req) && !w.Due(arrived.Add(rewriteWait))
@@ -187,7 +170,7 @@ func (w *Ledger) Delays(d *Draft, req *wire.Request, arrived clock.Time) bool {
 // Proposed counts the entry that has just been proposed.
 func (w *Ledger) Proposed(d *Draft) {
 	if added := d.weight; added != (weight{}) {
-		w.entries = append(w.entries, rewriteEntry{w.Last, w.Now(), added})
+		w.entries = append(w.entries, rewriteEntry{w.Last, added})
 		w.unapplied.add(added, +1)
 		w.node.Add(added.bytes)
 	}
@@ -198,11 +181,7 @@ func (w *Ledger) Applied(longest int) {
 	before := w.unapplied.bytes
 	n := 0
 	for ; n < len(w.entries) && w.entries[n].index <= w.State.Applied; n++ {
-		e := w.entries[n]
-		w.unapplied.add(e.weight, -1)
-		if e.bytes > 0 && longest > engine.SmallValueBytes {
-			w.node.took.Store(max(int64(w.Now().Sub(e.at)), w.node.took.Load()/8*7))
-		}
+		w.unapplied.add(w.entries[n].weight, -1)
 	}
 	w.entries = slices.Delete(w.entries, 0, n)
 	if w.unapplied.bytes == before {

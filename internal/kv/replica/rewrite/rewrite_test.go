@@ -2,8 +2,8 @@ package rewrite
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/view/viewtest"
@@ -30,7 +30,7 @@ func TestHowManyWritesALeaderTakesBeforeAnyIsApplied(t *testing.T) {
 		"one, however busy the node": {wire.Append, 10, 2 * MaxBytes, 1},
 	} {
 		r, req := viewtest.New(t, viewtest.Voters()), &wire.Request{Op: c.op, Key: []byte("k")}
-		var node Node
+		var node atomic.Int64
 		node.Store(c.others)
 		w, taken := NewLedger(&r.Leader, c.values, &node, MaxBytes), 0
 		for ; taken < offered && !w.Refuses(new(Draft), req); taken++ {
@@ -55,7 +55,7 @@ func TestThePartsOfTransactionsCountAsRewrites(t *testing.T) {
 	for op, want := range map[wire.Op]int{wire.Put: offered, wire.Expire: MaxBytes / (2 * wire.MaxValueBytes)} {
 		p := intent.Prepare{Part: wire.Transaction{Steps: []wire.Step{{Op: op, Key: []byte("a")}, {Op: op, Key: []byte("b")}}}}
 		r, req := viewtest.New(t, viewtest.Voters()), &wire.Request{Op: wire.Prepare, Value: p.Encode()}
-		w, taken := NewLedger(&r.Leader, cached(wire.MaxValueBytes), new(Node), MaxBytes), 0
+		w, taken := NewLedger(&r.Leader, cached(wire.MaxValueBytes), new(atomic.Int64), MaxBytes), 0
 		for ; taken < offered && !w.Refuses(new(Draft), req); taken++ {
 			var d Draft
 			w.AddTo(&d, req)
@@ -71,7 +71,7 @@ func TestThePartsOfTransactionsCountAsRewrites(t *testing.T) {
 func TestEachReadOfOneValueCounts(t *testing.T) {
 	p := intent.Prepare{Part: wire.Transaction{Steps: slices.Repeat([]wire.Step{{Op: wire.Get, Key: []byte("a")}}, 30)}}
 	r, d := viewtest.New(t, viewtest.Voters()), new(Draft)
-	w := NewLedger(&r.Leader, cached(wire.MaxValueBytes), new(Node), MaxBytes)
+	w := NewLedger(&r.Leader, cached(wire.MaxValueBytes), new(atomic.Int64), MaxBytes)
 	w.AddTo(d, &wire.Request{Op: wire.Prepare, Value: p.Encode()})
 	if d.bytes != 30*wire.MaxValueBytes {
 		t.Errorf("30 reads of the longest value count as %d bytes", d.bytes)
@@ -81,7 +81,7 @@ func TestEachReadOfOneValueCounts(t *testing.T) {
 func TestASmallNodeTakesFewerRewrites(t *testing.T) {
 	const room = 16
 	r, req, d := viewtest.New(t, viewtest.Voters()), &wire.Request{Op: wire.Expire, Key: []byte("k")}, new(Draft)
-	w, taken := NewLedger(&r.Leader, cached(wire.MaxValueBytes), new(Node), room*wire.MaxValueBytes), 0
+	w, taken := NewLedger(&r.Leader, cached(wire.MaxValueBytes), new(atomic.Int64), room*wire.MaxValueBytes), 0
 	for ; !w.Refuses(d, req); taken++ {
 		w.AddTo(d, req)
 	}
@@ -92,7 +92,7 @@ func TestASmallNodeTakesFewerRewrites(t *testing.T) {
 
 func TestASmallNodeTakesAsManyRewritesOfColdShortValues(t *testing.T) {
 	r, req, d := viewtest.New(t, viewtest.Voters()), &wire.Request{Op: wire.Expire, Key: []byte("k")}, new(Draft)
-	w, taken := NewLedger(&r.Leader, cached(-1), new(Node), MaxBytes/16), 0
+	w, taken := NewLedger(&r.Leader, cached(-1), new(atomic.Int64), MaxBytes/16), 0
 	for range 100 {
 		w.met.See(10)
 	}
@@ -101,30 +101,5 @@ func TestASmallNodeTakesAsManyRewritesOfColdShortValues(t *testing.T) {
 	}
 	if want := MaxBytes / leastColdBytes; taken != want {
 		t.Errorf("it took %d, want %d", taken, want)
-	}
-}
-
-func TestALongRewriteNeedsTimeToApply(t *testing.T) {
-	r := viewtest.New(t, viewtest.Voters())
-	w := NewLedger(&r.Leader, cached(wire.MaxValueBytes), new(Node), MaxBytes)
-	propose := func() {
-		var d Draft
-		w.AddTo(&d, &wire.Request{Op: wire.Append})
-		r.Append(1)
-		w.Proposed(&d)
-	}
-	late := func(op wire.Op, left time.Duration) bool {
-		return w.WouldBeLate(new(Draft), &wire.Request{Op: op, Deadline: r.Time.Add(left)})
-	}
-	propose()
-	r.Wait(time.Second)
-	r.Apply()
-	w.Applied(wire.MaxValueBytes)
-	if late(wire.Append, time.Second) {
-		t.Error("a node with no rewrites refuses one, and so would never learn that it is quick again")
-	}
-	propose()
-	if hasty, patient, plain := late(wire.Append, time.Second), late(wire.Append, 3*time.Second), late(wire.Put, time.Second); !hasty || patient || plain {
-		t.Errorf("refused: one with little time %v, one with much %v, a put %v", hasty, patient, plain)
 	}
 }
