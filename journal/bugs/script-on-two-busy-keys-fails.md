@@ -1,4 +1,6 @@
-# A script that changes two busy keys could fail, and held up others
+# A script that changes two busy keys can fail, and holds up others
+
+Status: open.
 
 **Who found it.** An independent test of [the fix for scripts that share a later key](scripts-that-share-a-later-key-starve.md), which had made it much worse.
 
@@ -6,7 +8,7 @@
 
 **Cause.** Those on both must win a race for the second key, and their first key's queue waits meanwhile. That fix had a loser leave the queue, which then ran on. So it had two races to win at once.
 
-**The first fix.** A script leaves only if all others in its queue declare that key too (`Runner.allUse`). That restores the first row.
+**What is mended.** A script leaves only if all others in its queue declare that key too (`Runner.allUse`). That restores the first row.
 
 | In 15 s, on shared cores | On both: succeeded | Failed | On the first alone: succeeded | Failed |
 |---|---|---|---|---|
@@ -18,19 +20,12 @@
 
 We had guessed that the return would do. It seems to come too late, when the script has already spent its time on winning the second key once.
 
-**The second fix.** The second key's own scripts give way to a reservation. That rule was once built for all scripts, and taken out since it halved their rate, and two homes could wait for each other.
-It now holds only for a script that needs no other range, and only against another home. So it closes no circle. Such a home's reservation also displaces the range's own, which its losers would otherwise always hold.
-And a script that has lost races for 250 ms goes to the back of its queue. It does not leave it, so it still has only one race to win.
+**Cost.** The last two columns.
 
-| In 6 s, on three crowded cores, two runs each | On both | On the first | On the second | The slowest |
-|---|---|---|---|---|
-| Before | 115 and 142 | 378 and 467 | 16,415 and 22,174 | 734 ms |
-| **After** | 1,050 and 1,142 | 3,351 and 3,649 | 14,912 and 16,338 | 114 ms |
+**What is left.** The second key's own scripts would have to give way to a reservation. That rule was once built, and taken out since it halved their rate.
 
-None failed in these runs, before or after. No script took 250 ms afterwards, so the gain is all the reservation's.
+**Tests.** `TestAProgramKeepsItsTurnOnABusyFirstKey`, and `TestAProgramThatKeepsLosingFailsNoOther`, which is expected to fail.
 
-**Cost.** The second key's own scripts ran 9% and 26% less often. A key whose next try never comes holds them up for 125 ms.
-
-**What it does not cover.** Scripts of different homes that each span ranges still race, on equal terms. A reservation lasts 125 ms, so it does not help between nodes that are far apart.
-
-**Tests.** `txn_script_passes_local_scripts`, with a kept bug. `TestAProgramKeepsItsTurnOnABusyFirstKey` and `TestAProgramThatKeepsLosingFailsNoOther`.
+**A fix that was undone.** In `b1d0a582` such a script reserved its second key too, and that key's range held its own scripts back meanwhile. Eight or nine times as many succeeded.
+But an independent test had scripts from several other ranges change that key. Its own scripts then lost 95% of their rate and failed, with no fault, also on one node: each was held until its read was stale.
+Without the hold, the scripts on two keys failed again. The old bug was the milder one.

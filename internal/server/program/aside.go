@@ -11,8 +11,8 @@ import (
 
 // This file keeps a job that waits for a range from holding up the others on its first key, which may not need that range.
 
-// maxTurn is how long a job may wait for a read, or lose races, while it keeps its place.
-const maxTurn = 250 * time.Millisecond
+// maxQueuedRead is how long a job may wait for a read while it keeps its place.
+const maxQueuedRead = 250 * time.Millisecond
 
 // A slowKey ends a run that would wait for longer.
 type slowKey string

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 const commitTakes = 20 * time.Millisecond
@@ -129,6 +130,9 @@ func TestAProgramKeepsItsTurnOnABusyFirstKey(t *testing.T) {
 }
 
 func TestAProgramThatKeepsLosingFailsNoOther(t *testing.T) {
+	if knownbug.Expect(t, "script-on-two-busy-keys-fails", `other ok=false`) {
+		return
+	}
 	bubble.Test(t, func(t *testing.T) {
 		if ends := raceAheadOfAnother(1000); !slices.Contains(ends, "other ok=true") {
 			t.Errorf("they have ended as %q", ends)

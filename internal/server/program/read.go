@@ -56,12 +56,12 @@ func (k *Keys) read(reqs ...wire.Request) ([]wire.Response, error) {
 	defer func() { k.waited += clock.Now().Sub(began) }()
 	r := &reading{runner: k.runner, keys: k, resps: make([]wire.Response, len(reqs)), answers: make(chan answer, len(reqs))}
 	defer r.end()
-	open, patience := map[int][]byte{}, time.NewTimer(maxTurn)
+	open, patience := map[int][]byte{}, time.NewTimer(maxQueuedRead)
 	defer patience.Stop()
 	for next := 0; next < len(reqs) || len(open) > 0; {
 		for ; next < len(reqs) && r.start(next, reqs[next], len(open) == 0); next++ {
 			open[next] = reqs[next].Key
-			patience.Reset(maxTurn)
+			patience.Reset(maxQueuedRead)
 		}
 		select {
 		case a := <-r.answers:

@@ -2,7 +2,6 @@ package program
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
@@ -66,7 +65,6 @@ type job struct {
 
 	queue    string        // The key by which it waits: its first, or the one on which it has lost a race.
 	barred   bool          // One of its own conditions has failed.
-	lostAt   clock.Time    // When it first lost a race.
 	answered []ranges.Span // It has left its queue for these, and they have answered.
 
 	// Of its latest run.
@@ -163,12 +161,7 @@ func (r *Runner) runBatch(jobs []*job, known view) (left []*job, sound bool) {
 			j.queue = key
 			r.enqueue(j)
 		} else {
-			j.barred, j.lostAt = j.barred || j.resp.Number < int64(len(j.Conditions)), cmp.Or(j.lostAt, clock.Now())
-			if clock.Now().Sub(j.lostAt) < maxTurn {
-				left = append(left, j)
-			} else {
-				jobs = append(jobs, j) // It stays in the queue, or it would have to race for this key too.
-			}
+			j.barred, left = j.barred || j.resp.Number < int64(len(j.Conditions)), append(left, j)
 		}
 	}
 	return append(left, jobs...), sound

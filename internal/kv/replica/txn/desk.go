@@ -126,9 +126,7 @@ func NewDesk(l *view.Leader, host Host, node *Shared) *Desk {
 func (d *Desk) TakesWrite(c Call) bool {
 	switch c.Req.Op {
 	case wire.Commit:
-		if !d.waiting.takesLocalTry(c) {
-			d.coordinator.begin(c)
-		}
+		d.coordinator.begin(c)
 	case wire.Evaluate:
 		d.host.Answer(c, wire.Response{Code: wire.Invalid, Detail: "a store runs no programs"})
 	case wire.Weigh:

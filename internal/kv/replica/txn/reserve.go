@@ -35,9 +35,7 @@ func runsAgain(t *wire.Transaction, place uint32) bool {
 
 func (w *waiting) reserve(tested []wire.Condition, home ranges.RangeID) {
 	for _, c := range tested {
-		r, taken := w.reserved[string(c.Key)]
-		taken = taken && (r.home != w.Range() || home == w.Range()) // See takesLocalTry.
-		if !taken && len(w.reserved) < maxWaiters && !mutant.On("failed-run-reserves-nothing") {
+		if _, taken := w.reserved[string(c.Key)]; !taken && len(w.reserved) < maxWaiters && !mutant.On("failed-run-reserves-nothing") {
 			w.reserved[string(c.Key)] = reservation{home, w.Now().Add(reserveFor)}
 		}
 	}
@@ -81,31 +79,10 @@ func (w *waiting) resolving(in *intent.Intent, commits bool) {
 }
 
 // givesWay reports whether c must leave key to the next try of another. p is c's part, if it has one.
-// No tentative part must: two homes could each reserve one key, and wait for the other's.
+// No tentative transaction must: two homes could each reserve one key, and wait for the other's.
 func (w *waiting) givesWay(c Call, p *intent.Prepare, key []byte) bool {
 	r, reserved := w.reserved[string(key)]
 	return reserved && (p == nil || !p.Part.Tentative) && !w.Due(r.until) && (c.Waited == 0 || w.Now().Sub(c.Waited) < reserveFor)
-}
-
-// takesLocalTry holds a tentative Commit within this range, while it would change a key that is kept for another home. Otherwise it would
-// win every race, since its way is shorter. It needs no other range, so it closes no circle.
-func (w *waiting) takesLocalTry(c Call) bool {
-	if len(w.reserved) == 0 || mutant.On("local-script-passes-a-reservation") {
-		return false
-	}
-	t := intent.PartOf(wire.Commit, c.Req.Value).Part
-	for key := range t.Keys() {
-		if !t.Tentative || !w.Desc().Span.Contains(key) {
-			return false
-		}
-	}
-	for _, s := range t.Steps {
-		if s.Op != wire.Get && w.reserved[string(s.Key)].home != w.Range() && w.givesWay(c, nil, s.Key) {
-			w.hold(c)
-			return true
-		}
-	}
-	return false
 }
 
 func (w *waiting) expireReservations() {
