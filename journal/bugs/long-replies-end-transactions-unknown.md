@@ -24,3 +24,7 @@ Of 100 transactions from the Go client, each with a put and 30 gets of 1 MB, 46 
 
 **Test.** `TestTransactionsWithLongRepliesAreServedOrRefused`, for what is mended.
 `TestScriptsWithLongRepliesAreServedOrRefused` and `TestGoTransactionsWithLongRepliesAreServedOrRefused` are expected to fail, with `-heavy-bugs`. They count only replies that were dropped, and not those that came too late.
+
+**An independent test** found two faults in that mend.
+`EXEC`s that waited for a lost range used up the Redis port's promises, so `GETDEL`s of sound ranges were refused. A home now hears from all its ranges before it asks for room. In that test's case, run again, none was refused. `TestNoRoomIsAskedForWhileARangeIsLost` checks it.
+And across a cut link, each `EXEC` that needs room takes half a second, since the router leaves the follower that relayed the refusal. Nothing fails by that, and it is not mended.

@@ -119,7 +119,7 @@ func (co *coordinator) hearLengths(w *weighing, sent []statemachine.Use, resp *w
 		end(refusal(lateDetail))
 	case w.open+len(w.unsent) > 0:
 		co.sendWeighs(w)
-	case w.weight > view.MaxEntryBytes && !w.calledRoll && co.callRoll(w):
+	case (w.weight > view.MaxEntryBytes || w.lacksRoom()) && !w.calledRoll && co.callRoll(w):
 		co.sendWeighs(w)
 	case w.lacksRoom():
 		end(wire.NeedsRoom(w.answerBytes()))
