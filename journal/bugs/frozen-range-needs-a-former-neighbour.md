@@ -11,3 +11,4 @@
 **What is left.** That key ends in eight bytes of 0xff, and not 4 KiB of them, since a repeated offer must stay small for links that lose large packets. A split at an even closer key leaves one more part to ask.
 
 **Test.** The script `merge_needs_only_its_neighbour`, which failed before. It was not shown on real nodes.
+The fix hid a kept bug from `merge_is_split_again`, whose frozen range no longer walks. Its twin `merge_is_split_again_close_by` still does.
