@@ -215,12 +215,14 @@ Written by `go run ./tools/journal`.
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [Renames add to a key's time while no process sees the key twice](bugs/renames-by-strangers-add-up.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
+- [A script that changes two busy keys can fail, and holds up others](bugs/script-on-two-busy-keys-fails.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
 - [A failure of `bench failover` was not traced](bugs/untraced-failures-of-the-last-check.md)
+- [A node that wakes from a pause can run the tail of a long pipeline, over later writes](bugs/woken-node-runs-a-pipelines-tail.md)
 
 ## Closed bugs
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
@@ -632,7 +634,6 @@ Written by `go run ./tools/journal`.
 - [Saving a revocation made every password fail for a moment](bugs/saving-a-revocation-voids-passwords.md)
 - [A pipelined scan passes a write that got `TRYAGAIN`](bugs/scan-passes-a-refusal.md)
 - [A script whose outcome was unknown was sent again, and counted twice](bugs/script-in-doubt-counts-twice.md)
-- [A script that changes two busy keys could fail, and held up others](bugs/script-on-two-busy-keys-fails.md)
 - [Scripts on a sound key waited for another script's dead range](bugs/script-waits-for-anothers-range.md)
 - [A pipelined script that declared no key overtook its neighbours](bugs/script-without-keys-overtakes.md)
 - [A script without keys passed a failed write of its pipeline](bugs/script-without-keys-passes-a-failed-write.md)
@@ -745,7 +746,6 @@ Written by `go run ./tools/journal`.
 - [A script that reads five values starves behind other scripts on its first key](bugs/weighing-starves-a-script.md)
 - [An old disk serves although a peer that saw it is up](bugs/witness-is-not-asked.md)
 - [A node that woke from a pause ran a `SCRIPT FLUSH` whose client had left](bugs/woken-node-flushes-scripts.md)
-- [A node that woke from a pause ran the tail of a long pipeline, over later writes](bugs/woken-node-runs-a-pipelines-tail.md)
 - [A planner that woke from a pause called a sick cluster healthy](bugs/woken-planner-calls-healthy.md)
 - [A Redis write behind a doubt could take 5 s](bugs/write-behind-a-doubt-gets-more-time.md)
 - [A Redis write behind an unknown one ended as unknown too, long after the majority was lost](bugs/write-behind-a-doubt-is-unknown.md)

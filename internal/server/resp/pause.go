@@ -11,8 +11,8 @@ import (
 // While a node stands still, its kernel goes on taking connections and commands. Their clients give up, and write
 // the same keys through other nodes. So a write that has waited out a pause is refused if its client has
 // closed the connection, or if the pause has used up half of its time. Waiting behind other commands counts for nothing.
-// The kernel takes only so much, and the rest of a pipeline waits on the client's machine. Nothing marks the end of that rest,
-// and a slow link can put any silence into it. So a socket that may have filled up in a long pause takes no more writes, and is closed.
+// The kernel takes only so much, and the rest of a pipeline waits on the client's machine. So a long pause
+// also counts for all that follows its input without a break.
 
 const (
 	// leastPause is the shortest that is noticed. A busy machine holds any process up for less.
@@ -20,9 +20,6 @@ const (
 
 	// untilBreak stands for the end of input that is still coming.
 	untilBreak = math.MaxUint64
-
-	// leastFullBytes is less than any socket takes before it holds its sender back. Linux begins with a window of 64 KiB.
-	leastFullBytes = 8 << 10
 
 	// kernelTick is the most by which the kernel overstates a connection's age.
 	kernelTick = 10 * time.Millisecond
@@ -36,9 +33,6 @@ const (
 type wait struct {
 	pause   time.Duration
 	arrived uint64 // The bytes that may have waited it out, or untilBreak.
-
-	// If the socket may have been full, no break ends the wait, and the connection is read only until this time.
-	closeAt time.Time
 }
 
 // A pauseWatch notices when the process has stood still, and tells every connection.
@@ -113,35 +107,30 @@ func (w *pauseWatch) metUnaccepted(tcp watched) time.Duration {
 
 // waitedOut notes a pause that has just ended. It takes no lock of the pipeline's.
 func (p *pipeline) waitedOut(pause time.Duration) {
-	var closeAt time.Time
 	if earlier := p.wait.Load(); earlier != nil && p.offset.Load() < earlier.arrived {
-		pause, closeAt = max(pause, earlier.pause), earlier.closeAt // Some of the input has waited out both.
+		pause = max(pause, earlier.pause) // Some of the input has waited out both.
 	}
-	long, parsed := pause >= p.server.budget/2, p.parsed.Load()
 	arrived, _ := p.tcp.Input()
-	if long && arrived >= parsed+leastFullBytes {
-		closeAt = time.Now().Add(p.server.budget) // A client that still waits is better served by refusals than by a lost connection.
-	}
-	if long && arrived > parsed || !closeAt.IsZero() {
+	if pause >= p.server.budget/2 && arrived > p.parsed.Load() {
 		arrived = untilBreak
 	}
-	p.wait.Store(&wait{pause, arrived, closeAt})
+	p.wait.Store(&wait{pause, arrived})
 	if p.tcp.PeerClosed() {
 		go p.stopSending(behindPause)
 	}
 }
 
-// atBreak notes that all which has been read makes whole commands. If no more has come, that ends a wait,
-// unless a full socket may have held input back.
+// atBreak notes that all which has been read makes whole commands. If no more has come, that ends a wait:
+// input that a full socket has held back comes without regard to the ends of commands.
 func (p *pipeline) atBreak() {
 	if p.tcp == nil {
 		return
 	}
 	p.server.pauses.catchUp()
 	p.parsed.Store(p.tcp.Taken())
-	if w := p.wait.Load(); w != nil && w.arrived == untilBreak && w.closeAt.IsZero() {
+	if w := p.wait.Load(); w != nil && w.arrived == untilBreak {
 		if arrived, unread := p.tcp.Input(); unread == 0 {
-			p.wait.CompareAndSwap(w, &wait{pause: w.pause, arrived: arrived})
+			p.wait.CompareAndSwap(w, &wait{w.pause, arrived})
 		}
 	}
 }
