@@ -23,12 +23,12 @@ func TestNoRoomIsAskedForWhileARangeIsLost(t *testing.T) {
 				w.send(req, done)
 			}
 		}
-		req, got := txn.Request(), wire.Unknown
+		req, got := txn.Request(), wire.Response{Code: wire.Unknown}
 		req.Options.Flags |= wire.PastGate
-		w.send(req, func(resp wire.Response) { got = resp.Code })
+		w.send(req, func(resp wire.Response) { got = resp })
 		l.run(w.Store, 200*time.Millisecond)
-		if want := map[bool]wire.Code{false: wire.NeedsRoom(1).Code, true: wire.Locked}[lost]; got != want {
-			t.Errorf("with lost=%v it got %v, not %v", lost, got, want)
+		if asks := got.Detail == wire.NeedsRoom(1).Detail; got.Code != wire.Locked || asks == lost {
+			t.Errorf("with lost=%v it got %v %q", lost, got.Code, got.Detail)
 		}
 	}
 }
