@@ -523,6 +523,7 @@ Written by `go run ./tools/journal`.
 - [`GETSET`s of one byte got past the limit on sessions' memory](bugs/one-byte-opens-a-session.md)
 - [After one zone had grown, one crowded range made the planner crowd nearly all](bugs/one-crowded-range-crowds-all.md)
 - [One link lost its large packets, and the ranges that needed it stayed down](bugs/one-link-loses-large-packets.md)
+- [One long sync kept an ignored leader in office for 4 s](bugs/one-long-sync-keeps-an-ignored-leader.md)
 - [One call of a Lua function outran the time limit](bugs/one-lua-call-outruns-the-time-limit.md)
 - [A few of a dozen `FLUSHDB`s at once ended as `UNKNOWN`](bugs/one-of-many-deletions-ends-unknown.md)
 - [A few seconds of failed reads make a salvage give up all of a node's data](bugs/outage-gives-up-all-data.md)

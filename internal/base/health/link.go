@@ -77,10 +77,18 @@ func (l *Link) Heard(now clock.Time, b Beat) {
 
 func (l *Link) delivered(now clock.Time) {
 	l.deliveredAt = now
-	// An entry waits for the sync that is under way, and then for its own.
-	if delay := max(l.trip+2*l.sync, l.waited(now)); delay > backlog {
+	if delay := max(l.ackDelay(), l.waited(now)); delay > backlog {
 		l.delay, l.delayAt = max(delay, l.Delay(now)), now
 	}
+}
+
+// ackDelay returns how long an append takes, by the last answer: it waits for the sync that is under way, and then for its own.
+// One that is lost takes three trips, but no more syncs. If even that is within the two backlogs that any peer is allowed, it returns zero.
+func (l *Link) ackDelay() time.Duration {
+	if 3*l.trip+2*l.sync <= 2*backlog {
+		return 0
+	}
+	return l.trip + 2*l.sync
 }
 
 // Forget drops what was measured of a peer that has fallen silent.
@@ -103,8 +111,10 @@ func (l *Link) Probed(now clock.Time) {
 	l.probed, l.owedSince = now, cmp.Or(l.owedSince, now)
 }
 
-// Unsettled reports whether only another probe can show that the link has no queue.
-func (l *Link) Unsettled() bool { return l.owedSince != 0 || l.trip > l.distance+longQueue }
+// Unsettled reports whether only another probe can show that the link has no queue, and no Delay.
+func (l *Link) Unsettled() bool {
+	return l.owedSince != 0 || l.trip > l.distance+longQueue || l.ackDelay() > backlog
+}
 
 func (l *Link) waited(now clock.Time) time.Duration { return now.Sub(cmp.Or(l.owedSince, now)) }
 

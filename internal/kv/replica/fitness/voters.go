@@ -52,6 +52,7 @@ type voter struct {
 	verdict       health.Verdict // As last reported to the planner.
 	comebacks     uint32         // Peer.Comebacks of the voter's node, when the meters were started.
 	excused       bool           // Its silence had a known cause at the last look.
+	excusedAt     clock.Time     // When its silence was last forgotten for that.
 	offer         lastOffer
 }
 
@@ -201,10 +202,12 @@ func (j *Judge) judgeFreeze() health.Verdict {
 func (j *Judge) judgeVoter(f *view.Follower, h *voter, now clock.Time) {
 	// Trouble with the voter's node is reported once for the node, and not for each range.
 	troubled, offering := f.Peer.Trouble() != health.OK || f.Disowns(), j.snapshots.UnderWay(f.ID)
-	if h.excused && j.Ignored() {
-		h.acks.Excuse(now.Add(health.Probation - IgnoredAfter)) // The fault is probably this leader's, and the range has waited already.
-	} else if h.excused {
+	if h.excused {
+		h.excusedAt = now
 		h.acks.Excuse(now)
+	}
+	if silentSince := now.Add(-h.acks.Silence(now)); silentSince == h.excusedAt && j.Ignored() {
+		h.acks.Excuse(silentSince.Add(health.Probation - IgnoredAfter)) // The fault is probably this leader's, and the range has waited already.
 	}
 	// A full voter that is sent entries can acknowledge them.
 	h.excused = offering || (troubled && (f.Peer.Trouble() != health.DiskFull || j.Spare(f)))
