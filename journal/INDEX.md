@@ -208,6 +208,7 @@ Written by `go run ./tools/journal`.
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [phpredis returns an empty array for an unknown `EXEC` within a pipeline](bugs/phpredis-hides-an-exec-amid-a-pipeline.md)
 - [Outside `pipeline()`, phpredis misreads an unknown `EXEC`](bugs/phpredis-misreads-a-lone-unknown-exec.md)
+- [After a failed `WATCH`, an unrelated `EXEC` is null](bugs/plain-exec-is-null-after-a-failed-watch.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [`recover` follows a split or a merge of 0.3.0 that never committed](bugs/recover-follows-a-dead-split.md)
 - [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
@@ -296,6 +297,7 @@ Written by `go run ./tools/journal`.
 - [`KEYS` with a costly pattern keeps other clients out](bugs/costly-patterns.md)
 - [After a salvage on a full disk, deletes free nothing](bugs/cramped-salvage-frees-nothing.md)
 - [Two nodes that dialed each other at once could stay apart for good](bugs/crossed-dials-never-connect.md)
+- [A `SCRIPT FLUSH` that had removed some scripts got `TRYAGAIN`](bugs/cut-flush-says-nothing-applied.md)
 - [With one link cut, each call across it took half a second](bugs/cut-link-costs-half-a-second.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bugs/damaged-node-is-called-empty.md)

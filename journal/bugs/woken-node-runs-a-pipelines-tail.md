@@ -18,6 +18,9 @@ Those are worse than this bug, which showed at 5 and 20 Mbit/s but never at 50, 
 
 **Not yet tried.** Closing only behind a reply that leaves no watch, `MULTI` or undecided write.
 
+**Written, but never run, and so left out.** Withholding the replies of a connection on which 16 KiB had waited, and refusing its writes, until it has been silent between commands for 625 ms in all. That needs no close.
+It would only narrow the bug, since a stalled link imitates the silence, and it would refuse a bulk load to its end.
+
 **Rejected, without building them.** Waiting for a longer silence: a lost segment imitates any. Counting the replies that the client has acknowledged: its kernel does that, also for a program that has given up.
 Closing at once: a client that still waits would lose the replies that tell it that nothing was applied.
 

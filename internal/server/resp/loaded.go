@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,7 @@ const (
 	errNoScript    = refusal("NOSCRIPT No matching script. Please use EVAL.")
 	errScriptsAway = errNoScript + " (" + scriptsAway + ")"
 	errLacksScript = "EXECABORT Transaction discarded because one of its scripts is not loaded."
+	errPartFlushed = refusal(unknown + " some of the scripts may have been removed; send SCRIPT FLUSH again")
 	errManyScripts = refusal("ERR the cluster keeps at most 10000 loaded scripts, of 64 MiB in all; SCRIPT FLUSH removes them")
 )
 
@@ -181,29 +183,40 @@ func (s shelf) storeByName(source []byte) error {
 }
 
 func (c *conn) flushScripts() error {
-	defer scripts.flush()
 	c.pipe.pause()
 	defer c.pipe.resume()
 	stored := shelf{server: c.server, ask: c.callSystem}
-	return c.server.unstored.flush(c.server.budget/2, func() error { return stored.flush(c.ctx) })
+	err := c.server.unstored.flush(c.server.budget/2, func() error { return stored.flush(c.ctx) })
+	if err == nil || err == errPartFlushed {
+		scripts.flush()
+	}
+	return err
 }
 
-// flush calls ask from several goroutines.
+// flush calls ask from several goroutines. After any error but errPartFlushed it has removed nothing.
 func (s shelf) flush(ctx context.Context) error {
 	const atOnce = 64
 	keys, err := s.keys()
 	deletes, failed := errgroup.WithContext(ctx)
 	deletes.SetLimit(atOnce)
+	var mayHaveApplied atomic.Bool
 	for _, key := range keys {
 		deletes.Go(func() error {
 			if err := failed.Err(); err != nil {
 				return err
 			}
 			_, err := s.ask(wire.Request{Op: wire.Delete, Key: key}, s.budget)
+			if err != errBehindPause && !errors.Is(err, router.ErrNotApplied) {
+				mayHaveApplied.Store(true)
+			}
 			return err
 		})
 	}
-	return cmp.Or(err, deletes.Wait())
+	err = cmp.Or(err, deletes.Wait())
+	if err != nil && mayHaveApplied.Load() {
+		return errPartFlushed
+	}
+	return err
 }
 
 func (c *conn) script(args [][]byte) *command {

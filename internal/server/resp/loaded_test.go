@@ -131,3 +131,28 @@ func TestAFlushRemovesTheScriptsThatWaitToBeStored(t *testing.T) {
 		})
 	}
 }
+
+func TestAFlushIsRefusedOnlyIfItHasRemovedNothing(t *testing.T) {
+	for _, test := range []struct {
+		first, second error
+		want          string
+	}{
+		{nil, errBehindPause, "-UNKNOWN"},
+		{nil, router.ErrNotApplied, "-UNKNOWN"},
+		{router.ErrNotApplied, router.ErrUnknown, "-UNKNOWN"},
+		{router.ErrNotApplied, errBehindPause, "-TRYAGAIN\nEVALSHA " + script.Name("return 3") + " 0 => 3"},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			open(t, func(d *frontend) {
+				d.fake.data[sharedPrefix+"a"], d.fake.data[sharedPrefix+"b"] = nil, nil
+				d.fake.before = func(req wire.Request, _ time.Duration) error {
+					if req.Op != wire.Delete {
+						return nil
+					}
+					time.Sleep(moment) // Both begin before either ends.
+					return map[string]error{sharedPrefix + "a": test.first, sharedPrefix + "b": test.second}[string(req.Key)]
+				}
+			}).dial().script("EVAL 'return 3' 0 => 3\nSCRIPT FLUSH => " + test.want)
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestOnlyWhoMayTakeAnUnknownExecForAConflictIsToldAtItsNextWatch(t *testing.T) {
@@ -47,4 +48,15 @@ func TestTheLoopOfPhpredisThrowsBeforeItRepeatsAnUnknownExec(t *testing.T) {
 	if got := thrownByPhpredis(t, router.ErrUnknown, loop); !strings.HasPrefix(got, unknown) || !strings.HasSuffix(got, "; in step") {
 		t.Errorf("it gave %q", got)
 	}
+}
+
+func TestAPlainTransactionIsNotNullAfterAWatchHasToldOfAnUnknownExec(t *testing.T) {
+	if knownbug.Expect(t, "plain-exec-is-null-after-a-failed-watch", "EXEC => nil") {
+		return
+	}
+	c := openFailingAtB(t, router.ErrUnknown).dial()
+	c.sendRaw(encode("WATCH", "a") + encode("MULTI") + encode("INCR", "b") + encode("EXEC"))
+	c.expect("OK", "OK", "QUEUED", "-UNKNOWN")
+	c.script("WATCH a => -UNKNOWN")
+	c.script("MULTI => OK\nINCR c => QUEUED\nEXEC => [1]")
 }
