@@ -6,7 +6,7 @@ Status: open.
 
 **Cause.** A replica keeps [a receipt](../decisions/receipts.md) only once its range has a deadline. So the voter that was behind could say nothing, and one right wall clock is no majority.
 
-**What was tried.** Nothing was built. Believing one wall clock would let a wrong one expire keys. That voter knows how long its node was down, but not that the write came before. Receipts in every range would end it, for about 35 bytes in each append of ranges that never use them.
+**What was considered at first.** Believing one wall clock would let a wrong one expire keys. That voter knows how long its node was down, but not that the write came before. Receipts in every range would end it, for about 35 bytes in each append of ranges that never use them.
 
 **Test.** The script `first_deadline_ages_in_an_outage`, which is expected to fail.
 
@@ -15,7 +15,7 @@ Status: open.
 **No rule can settle it from what is stored today.** Take a second history: n3 loses power at the same moment, the write comes ten minutes later, and n1 and n2 reboot at once, n1's date jumping ten minutes ahead and n2's back.
 Dates need not agree, so all three disks and clocks can be as in the script. Only one date has jumped forward, and so the key must live.
 
-A fix must therefore store something that ties the absent voter's date to the write. None of these was built.
+A fix must therefore store something that ties the absent voter's date to the write. These were weighed, and the attempts follow.
 
 | Option | Why not yet |
 |---|---|
@@ -25,3 +25,16 @@ A fix must therefore store something that ties the absent voter's date to the wr
 
 [The pace of a majority](fast-clock-expires-keys-early.md) does not help: it compares running boot clocks, and none runs across this outage.
 A note of a voter's date would also have to lapse when that voter falls silent, as [its receipt does](leader-frozen-with-its-witness-expires-a-key-early.md). So it too would leave the bug for one that is cut off.
+
+**Two fixes were built, and both failed.** Simulator scripts judged them, so no seeds were run.
+
+| Attempt | This bug's script | A voter only 50 ms behind | Why it was dropped |
+|---|---|---|---|
+| Receipts in every range | Passes | On time | A key of five minutes was gone after a second, in `frozen_pair_makes_no_first_deadline_early` |
+| An entry with a reading first, and a wait of up to 200 ms for every fit voter | Still fails | On time | An `EXPIRE` of a missing key is a first deadline each time. Ten a second, with one voter 100 ms away, took others' plain writes from a median of 3 ms to 16, and from 4 ms at most to 98 |
+
+**No design that confirms a write without n3 can mend the case where n3 stores nothing once the write is sent.** In one history, n3 stops, the write follows at once, the power is off for ten minutes, and n2's date goes back by as much.
+In another, n3 stops, and n1 and n2 are frozen with their clocks for ten minutes. They take the write and reboot at once, and only n1's date is corrected.
+All three disks and dates are the same in both, whatever is stored, and both keep the manual's assumptions. The key must be gone in the first, and alive in the second.
+
+That does not cover a voter that is only slow, or that hears heartbeats as in the script. The second attempt mends the former at the price above. A reading outside the log, for the latter, was not built.

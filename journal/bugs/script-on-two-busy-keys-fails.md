@@ -29,3 +29,14 @@ We had guessed that the return would do. It seems to come too late, when the scr
 **A fix that was undone.** In `b1d0a582` such a script reserved its second key too, and that key's range held its own scripts back meanwhile. Eight or nine times as many succeeded.
 But an independent test had scripts from several other ranges change that key. Its own scripts then lost 95% of their rate and failed, with no fault, also on one node: each was held until its read was stale.
 Without the hold, the scripts on two keys failed again. The old bug was the milder one.
+
+**A second attempt, not kept.** Each queue took a turn on its key for each batch. A script that had lost twice asked the leaders of its keys for turns too, in the order of the keys, for 250 ms at most.
+So scripts waited before they read, and not after. None failed in eleven workloads on three nodes, where some had in five. These are scripts a second, from one run each on shared cores.
+
+| Clients | On both, before | After | On the second alone, before | After |
+|---|---|---|---|---|
+| 20 on each key, and 6 on both | 11 | 87 | 4,657 | 4,522 |
+| 10 on the second key, and scripts from three busy first keys | 15 | 379 | 1,875 | 124 |
+
+In the last row the key's own scripts again lost over 90% of their rate, though none failed. Requests for turns also shared the credit of Prepares.
+It was not tried with faults, hundreds of queues or nodes of 0.3.0. A fair share of time for the key's own queue is the next thing to try.
