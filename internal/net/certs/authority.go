@@ -66,7 +66,7 @@ func NewAuthority(dir string) (*Authority, error) {
 
 // OpenAuthority opens what NewAuthority made.
 func OpenAuthority(dir string) (*Authority, error) {
-	signer, err := tls.LoadX509KeyPair(filepath.Join(dir, caFile), filepath.Join(dir, caKeyFile))
+	signer, err := readPair(filepath.Join(dir, caFile), filepath.Join(dir, caKeyFile))
 	if err != nil {
 		return nil, err
 	}
@@ -245,7 +245,7 @@ func (a *Authority) Holders() (holders []Holder, err error) {
 }
 
 func (a *Authority) readOptional(name string) ([]byte, error) {
-	text, err := os.ReadFile(filepath.Join(a.dir, name))
+	text, err := readFile(filepath.Join(a.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

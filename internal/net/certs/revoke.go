@@ -3,7 +3,6 @@ package certs
 import (
 	"crypto"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"io/fs"
 	"maps"
 	"math/big"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -55,7 +53,7 @@ func (r *revocations) with(dir string) (revocations, error) {
 // readLists checks neither signatures nor dates. Whoever can write the file can also replace the authority beside it, and an old list is still true.
 func readLists(dir string) (lists []*x509.RevocationList, err error) {
 	path := filepath.Join(dir, revokedFile)
-	text, err := os.ReadFile(path)
+	text, err := readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -143,6 +141,6 @@ func (a *Authority) noteIssued(name string) (numbers []*big.Int, err error) {
 
 // certificateOf returns the one in name's directory, or nil.
 func (a *Authority) certificateOf(name string) *x509.Certificate {
-	pair, _ := tls.LoadX509KeyPair(filepath.Join(a.dir, name, certFile), filepath.Join(a.dir, name, keyFile))
+	pair, _ := readPair(filepath.Join(a.dir, name, certFile), filepath.Join(a.dir, name, keyFile))
 	return pair.Leaf
 }
