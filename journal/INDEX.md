@@ -190,6 +190,7 @@ Written by `go run ./tools/journal`.
 - [A bad block still stops its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [A wrong clock still moves deadlines while the other nodes cannot show that it is wrong](bugs/clocks-that-cannot-be-told-apart.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
+- [A range whose only copy is damaged is not listed, or is blamed on a recovery](bugs/damaged-only-copy-is-listed-wrongly.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
@@ -211,12 +212,14 @@ Written by `go run ./tools/journal`.
 - [After a failed `WATCH`, an unrelated `EXEC` is null](bugs/plain-exec-is-null-after-a-failed-watch.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [`recover` follows a split or a merge of 0.3.0 that never committed](bugs/recover-follows-a-dead-split.md)
+- [`drover recover` is slow after repeated damage](bugs/recover-is-slow-after-repeated-damage.md)
 - [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
 - [A refused `SCAN` is a protocol error for `redis-cli` and redis-py 4](bugs/refused-scan-is-no-reply.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [Renames add to a key's time while no process sees the key twice](bugs/renames-by-strangers-add-up.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [A script that changes two busy keys can fail, and holds up others](bugs/script-on-two-busy-keys-fails.md)
+- [Skipping a backlog can make a busy range's outage longer than in 0.3.0](bugs/skip-lengthens-an-outage.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
@@ -337,6 +340,7 @@ Written by `go run ./tools/journal`.
 - [`drain --wait` says "can be switched off" of a machine that fills up again](bugs/drained-machine-fills-again.md)
 - [`status` hid the warning of lost writes, if its node had been drained](bugs/drained-witness-is-not-heard.md)
 - [Bugs, and what found them](bugs/early-bugs.md)
+- [Credentials that were edited by hand were misread](bugs/edited-credentials-are-misread.md)
 - [A storm of elections ended slowly on nodes that were short of CPU](bugs/election-storms-end-slowly.md)
 - [A range that was emptied under a new leader never merged](bugs/emptied-range-never-merges.md)
 - [A node that got no heartbeats was called live again once it held nothing](bugs/empty-node-has-no-witnesses.md)

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestKeysThatNoRangeHoldsAreUnavailable(t *testing.T) {
@@ -33,4 +34,20 @@ func TestKeysThatNoRangeHoldsAreUnavailable(t *testing.T) {
 	r.reports[2].Routes = append(r.reports[2].Routes, ranges.Route{Desc: parts[1], Leader: 2, Term: 1})
 	r.pass(time.Second)
 	expect("once it is reported")
+}
+
+func TestKeysThatNobodyReportsAreListedWithoutARecovery(t *testing.T) {
+	if knownbug.Expect(t, "damaged-only-copy-is-listed-wrongly", "no gap is listed") {
+		return
+	}
+	r := newRig(t)
+	parts, err := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3).Split([]string{"f", "m"}, 3)
+	r.must(err)
+	r.reports[2].Routes = []ranges.Route{{Desc: parts[0], Leader: 2, Term: 1}, {Desc: parts[2], Leader: 2, Term: 1}}
+	r.pass(health.Limit + 2*time.Second)
+	gaps, err := r.Gaps(t.Context(), api.RangeQuery{})
+	r.must(err)
+	if len(gaps) == 0 {
+		t.Error("no gap is listed")
+	}
 }
