@@ -138,7 +138,7 @@ func TestResult(t *testing.T) {
 		"laggards outvote a wrong date":        {3, []wire.Age{dated(0), lagging(m), lagging(m)}, m - time.Second, true},
 		"a laggard waits for the third":        {3, []wire.Age{dated(m), lagging(m)}, m - time.Second, false},
 		"a laggard from before a freeze":       {3, []wire.Age{dated(day), saw(91, 0, dated(m)), lagging(day)}, m, true},
-		"one from before a slip":               {3, []wire.Age{dated(m), saw(90, mostSlip, dated(0)), lagging(m)}, m - time.Second - mostSlip, true},
+		"one from before a slip":               {3, []wire.Age{dated(m), saw(90, MostSlip, dated(0)), lagging(m)}, m - time.Second - MostSlip, true},
 		"a laggard dissents":                   {3, []wire.Age{dated(0), lagging(m)}, 0, false},
 		"laggards add nothing to a boot clock": {3, []wire.Age{measured(dated(m)), measured(lagging(day)), lagging(day)}, m, true},
 		"one laggard is not enough":            {3, []wire.Age{{}, measured(lagging(m))}, none, false},

@@ -21,12 +21,12 @@ func (b *Backlog) Then(last Receipt, entry statemachine.Position, reading, least
 	passed, _ := last.elapsed(now)
 	if late := lost(passed, reading-last.Clock); last.Term != entry.Term {
 		b.until = 0
-	} else if late > mostSlip {
+	} else if late > MostSlip {
 		b.until = max(b.until, reading+late)
 	}
 	b.added = 0
-	if reading+mostSlip < b.until {
-		b.added, next.Slip = mostSlip-next.Slip, mostSlip
+	if reading+MostSlip < b.until {
+		b.added, next.Slip = MostSlip-next.Slip, MostSlip
 	}
 	return next
 }

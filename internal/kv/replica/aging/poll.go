@@ -107,7 +107,7 @@ func (p *Poll) lagExplains(r Range, agreed clock.Time) bool {
 	}
 	return first != nil && !slices.ContainsFunc(p.answers, func(a answer) bool {
 		t := p.since(a, r)
-		lagged := a.age.Steady > first.age.Steady || a.age.Slip >= mostSlip && first.age.Slip < mostSlip
+		lagged := a.age.Steady > first.age.Steady || a.age.Slip >= MostSlip && first.age.Slip < MostSlip
 		return t >= agreed && t != clock.Never && !lagged
 	})
 }

@@ -39,14 +39,14 @@ type Receipt struct {
 	Slip   time.Duration
 }
 
-// mostSlip is how much later than its reading an entry may come, for earlier ones still to count. It makes keys that much late at worst.
-const mostSlip = 500 * time.Millisecond
+// MostSlip is how much later than its reading an entry may come, for earlier ones still to count. It makes keys that much late at worst.
+const MostSlip = 500 * time.Millisecond
 
 // Then returns the receipt that follows r, for an entry that sets the range's clock to reading.
 func (r Receipt) Then(entry statemachine.Position, reading time.Duration, now Moment) Receipt {
 	next := Receipt{Position: entry, Clock: reading, At: now, Steady: entry.Index}
 	passed, _ := r.elapsed(now)
-	if slip := r.Slip + lost(passed, reading-r.Clock); r != (Receipt{}) && slip <= mostSlip {
+	if slip := r.Slip + lost(passed, reading-r.Clock); r != (Receipt{}) && slip <= MostSlip {
 		next.Steady, next.Slip = r.Steady, max(slip, 0)
 	}
 	return next
@@ -68,7 +68,7 @@ type Witness struct {
 // is too much for earlier receipts to count. It then begins again.
 func (w *Witness) See(at clock.Time, reading time.Duration) (slip time.Duration, steady bool) {
 	slip = max(w.slip+lost(at.Sub(w.At), reading-w.Reading), 0)
-	steady = slip <= mostSlip
+	steady = slip <= MostSlip
 	if !steady {
 		slip = 0
 	}

@@ -48,6 +48,7 @@ type Keeper struct {
 	writesFrom     ranges.Index  // Writes wait until this is applied. See AwaitReceipts.
 	lastDeadline   ranges.Index  // The last entry proposed that may give a key a deadline.
 	proposedMarker bool
+	lastReading    lastReading
 
 	mayHaveFrozen bool // See AllowForFreeze.
 	witnesses     []witness
@@ -210,6 +211,7 @@ func (k *Keeper) Timing(now clock.Time) statemachine.Timing {
 	if k.keepsReceipts() {
 		k.compareClocks()
 		t.Elapsed, t.Reading = 0, k.origin.Estimate(k.clock.clockedAt)
+		k.lastReading = lastReading{index: k.Last + 1}
 	}
 	return t
 }
@@ -242,6 +244,7 @@ func (k *Keeper) Drive() {
 	if !k.State.Dated() && k.State.Applied == k.Last && k.keepsReceipts() {
 		k.proposeClockEntry() // The upgrade has just been finished.
 	}
+	k.renewLateReceipts()
 	quiet := k.Due(k.clock.clockedAt.Add(clockEntryPeriod)) && !mutant.On("expiry-never-ticks")
 	// A range that may have no expiring keys left finds out, so that it can sleep again.
 	unsure := quiet && expiring.AtLeast == 0

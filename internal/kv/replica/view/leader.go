@@ -58,7 +58,8 @@ type Follower struct {
 	LapFrom ranges.Index
 	LapEnds clock.Time
 
-	OwesAge bool // The leader does not serve yet, and waits to hear the age of its receipt.
+	OwesAge     bool // The leader does not serve yet, and waits to hear the age of its receipt.
+	OwesReceipt bool // It lacks a committed entry with a reading of the range's clock.
 }
 
 // Follower returns nil for the leader itself, and for a replica that is no member.
