@@ -3,6 +3,7 @@
 **Who found it.** We did, by reading [the fix for late receipts](late-receipt-shortens-an-outage.md). A script then showed it.
 
 **How it showed.** n3 is paused for 6 s during a range's first write with a time to live. All nodes are killed, and only the two followers return. The key is late, with no clock wrong.
+On real nodes, after a lag of 2 s and an outage of 400 s, 8 of 9 ranges were 2.2 s late. With the fix, and with 0.3.0, all were 0.2 s late. That is one run of each.
 
 **Cause.** A replica notices its lag only against an earlier receipt. Without one, its late receipt passed for proof that the other voter's clock gains.
 
