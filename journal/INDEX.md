@@ -457,6 +457,7 @@ Written by `go run ./tools/journal`.
 - [A client on a slow link threw away the answer to its question for the clock](bugs/late-clock-reading-is-dropped.md)
 - [A Redis command that is long on its way passes a failed write of its key](bugs/late-command-passes-a-refusal.md)
 - [A write on a connection that was opened late in a pause was applied](bugs/late-connection-misses-a-pause.md)
+- [A voter that took its range's first deadline late made keys late after an outage](bugs/late-first-receipt-shortens-an-outage.md)
 - [A late manifest destroys the next backup in that place](bugs/late-manifest.md)
 - [A node that is late gets each write many times](bugs/late-node-gets-each-write-many-times.md)
 - [With one node dead and one late, a light client is refused as overload](bugs/late-peer-taken-for-overload.md)

@@ -16,6 +16,6 @@ Two other ways were not built. Capping the correction at 1% would only shrink th
 
 **Cost.** Beside a marked receipt, that of a voter which lacks the last write counts for up to 500 ms less.
 The mark of a slip outlasts the lag. So if each other voter that is up bears a later one, a fast clock again lengthens an outage by its gain. That belongs to [the open bug](clocks-that-cannot-be-told-apart.md) of a gain that no peer has heard.
-And a lag that left no later mark, as one under 500 ms or on a replica's first receipt, still shortens the outage. Both were read, and not tried. A receipt that kept how late it is would mend much of them, and needs a new format.
+And a lag under 500 ms, which leaves no later mark, still shortens the outage. That was read, and not tried. A receipt that kept how late it is would mend it, and needs a new format. [A late first receipt](late-first-receipt-shortens-an-outage.md) is renewed.
 
 **Tests.** The scripts `late_receipt_does_not_shorten_an_outage` and `late_receipt_of_a_silent_voter_shortens_no_outage`.
