@@ -141,6 +141,7 @@ Written by `go run ./tools/journal`.
 - [Tests of the client, router, transport and Redis port that failed by chance](measurements/chance-failures-of-clients-and-ports.md)
 - [The record of `chaos` before 0.3.0](measurements/chaos-before-0.3.0.md)
 - [The size of the code, before and after clearing the ground](measurements/clearing-the-ground.md)
+- [What all fixes of 0.4.0 cost a growth](measurements/cost-of-all-fixes-of-0.4.0.md)
 - [What moves add to write latency](measurements/cost-of-moves.md)
 - [What the fixes for 0.3.0 cost](measurements/cost-of-right-answers.md)
 - [What the first fixes of 0.4.0 cost a growth](measurements/cost-of-the-first-fixes-of-0.4.0.md)
