@@ -31,9 +31,10 @@ const (
 	V0_2 Version = 2 * minor
 	V0_3 Version = 3 * minor
 	V0_4 Version = 4 * minor
+	V0_5 Version = 5 * minor
 
 	// Binary is the version of this program.
-	Binary = V0_4
+	Binary = V0_5
 )
 
 func (v Version) String() string {

@@ -35,6 +35,7 @@ var storedClusters = []storedCluster{
 	{"0.2.0-unfinished", version.V0_1, true}, // Founded by 0.1.0.
 	{"0.2.0", version.V0_2, true},
 	{"0.3.0", version.V0_3, true},
+	{"0.4.0", version.V0_4, true},
 }
 
 const (

@@ -14,17 +14,18 @@ import (
 
 // recoders each decode one kind of message, and encode it again.
 var recoders = map[string]func(*codec.Reader) []byte{
-	"request":  func(r *codec.Reader) []byte { return new(wire.ReadRequest(r)).Append(nil) },
-	"response": func(r *codec.Reader) []byte { return new(wire.ReadResponse(r)).Append(nil) },
-	"message":  func(r *codec.Reader) []byte { return new(wire.ReadMessage(r)).Append(nil) },
-	"offer":    func(r *codec.Reader) []byte { return wire.ReadOffer(r).Append(nil) },
-	"locate":   func(r *codec.Reader) []byte { return wire.ReadLocate(r).Append(nil) },
-	"located":  func(r *codec.Reader) []byte { return wire.ReadLocated(r).Append(nil) },
-	"hello":    func(r *codec.Reader) []byte { return wire.ReadHello(r).Append(nil) },
-	"welcome":  func(r *codec.Reader) []byte { return wire.ReadWelcome(r).Append(nil) },
-	"report":   recode[report.Report],
-	"reply":    recode[report.Reply],
-	"ranges":   recode[report.Ranges],
+	"request":     func(r *codec.Reader) []byte { return new(wire.ReadRequest(r)).Append(nil) },
+	"response":    func(r *codec.Reader) []byte { return new(wire.ReadResponse(r)).Append(nil) },
+	"message":     func(r *codec.Reader) []byte { return new(wire.ReadMessage(r)).Append(nil) },
+	"offer":       func(r *codec.Reader) []byte { return wire.ReadOffer(r).Append(nil) },
+	"locate":      func(r *codec.Reader) []byte { return wire.ReadLocate(r).Append(nil) },
+	"located":     func(r *codec.Reader) []byte { return wire.ReadLocated(r).Append(nil) },
+	"hello":       func(r *codec.Reader) []byte { return wire.ReadHello(r).Append(nil) },
+	"welcome":     func(r *codec.Reader) []byte { return wire.ReadWelcome(r).Append(nil) },
+	"transaction": func(r *codec.Reader) []byte { return new(wire.ReadTransaction(r)).Append(nil) },
+	"report":      recode[report.Report],
+	"reply":       recode[report.Reply],
+	"ranges":      recode[report.Ranges],
 }
 
 func recode[T any, P interface {
@@ -42,6 +43,7 @@ func recode[T any, P interface {
 func TestMessagesOfEarlierReleasesKeepTheirBytes(t *testing.T) {
 	mustKeepBytes(t, "testdata/messages-0.2.0.txt")
 	mustKeepBytes(t, "testdata/messages-0.3.0.txt")
+	mustKeepBytes(t, "testdata/messages-0.4.0.txt")
 }
 
 func mustKeepBytes(t *testing.T, file string) {
