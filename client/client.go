@@ -27,7 +27,10 @@
 // An operation that got no answer fails in one of two ways, which errors.Is
 // tells apart. After [ErrNotApplied] nothing has changed and nothing will, so
 // trying again is safe. After [ErrUnknown] the write may have applied, or may
-// still: read the key before repeating a write that is not idempotent.
+// still. Once its deadline has passed, any read that succeeds tells for good, so
+// read the key then before repeating a write that is not idempotent. A write's
+// deadline is that of its context, and at most 60 seconds after the call. Cancelling
+// the context does not bring it forward.
 //
 // The client retries a write of unknown outcome until its context ends, or for
 // 60 seconds. It asks the range that it first sent the write to, even after a

@@ -406,7 +406,7 @@ func TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded(t *testing.T)
 		ended := make(chan error, 200)
 		for range cap(ended) {
 			req := increment("k")
-			r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
+			r.start(&req, clock.Now(), 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
 		}
 		time.Sleep(refusalTimeout / 4)
 		serving.Store(true)

@@ -91,7 +91,7 @@ func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
 		began := time.Now()
 		for i := range calls {
 			req := increment("k")
-			c := r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
+			c := r.start(&req, clock.Now(), 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
 			if i%3 == 0 && c.lock() {
 				if queued(c) {
 					c.fail(context.Canceled)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -46,7 +47,7 @@ func mustDo(t *testing.T, r *Router, req wire.Request) wire.Response {
 
 func begin(r *Router, req wire.Request, timeout time.Duration) (*call, <-chan error) {
 	done := make(chan error, 1)
-	return r.start(&req, timeout, receiverFunc(func(_ wire.Response, err error) { done <- err })), done
+	return r.start(&req, clock.Now(), timeout, receiverFunc(func(_ wire.Response, err error) { done <- err })), done
 }
 
 // wantPath checks where attempts went. A star marks one sent to be forwarded.

@@ -67,6 +67,9 @@ func (c *cluster) checkHistory(lost ...string) {
 		if !overwritten {
 			end = c.now
 		}
+		if op.punctual && len(c.slowSpells) == 0 { // After its deadline, every read tells for good.
+			end = min(end, op.start+op.lasts)
+		}
 		write := op.applied(&e.resp, end)
 		nextEnds[write.Key] = write.Return
 		if later, expires := expiring[write.Key]; expires {

@@ -30,7 +30,7 @@ func (c *cluster) startWorkload() *workload {
 	}
 	for i := range c.profile.clients {
 		cl := c.newClient()
-		cl.careless = i%2 == 1
+		cl.careless, cl.punctual = i%2 == 1, i%3 != 0
 		w.next(cl, w.keys)
 	}
 	for range c.profile.pipelines {

@@ -180,7 +180,7 @@ func (w *waiting) takesWatcher(c Call, p *intent.Prepare) bool {
 			continue
 		}
 		holds, reading := w.tests(&cond)
-		written := w.written.count[string(cond.Key)] > 0 && !mutant.On("watch-misses-write-in-flight")
+		written := w.written.Has(string(cond.Key)) && !mutant.On("watch-misses-write-in-flight")
 		switch {
 		case reading, holds && (w.watchesFrom == 0 || w.State.Applied < w.watchesFrom || written):
 			if w.hold(c) {
