@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
@@ -27,7 +26,7 @@ func (b *baseline) begin(r *Replica) {
 	}
 	b.passed = true
 	hasParent := r.Range() != ranges.SystemRange && r.Range() != ranges.FirstRange
-	if !hasParent || r.Settings.ClusterVersion < version.Baselines || r.Settings.DiskTight || r.env.baselines.Load() >= mostBaselines {
+	if !hasParent || r.Settings.DiskTight || r.env.baselines.Load() >= mostBaselines {
 		return
 	}
 	b.records = r.State.BaselineRecords()

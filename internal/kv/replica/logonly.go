@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica/fork"
@@ -25,7 +24,7 @@ func OpenLogOnly(env *Env, outline *statemachine.State) *Replica {
 
 // inviteLogOnly asks the receiver of a snapshot to vote and acknowledge meanwhile, if the range needs it to.
 func (r *Replica) inviteLogOnly(to ranges.ReplicaID) {
-	if r.Settings.ClusterVersion >= version.LogOnlyVoter && r.sender().Needs(to) {
+	if r.sender().Needs(to) {
 		r.sendTo(to, r.invitation())
 		r.reassure(to) // No other probe goes to a voter while its snapshot is on the way.
 	}
@@ -36,7 +35,7 @@ func (r *Replica) inviteLogOnly(to ranges.ReplicaID) {
 func (r *Replica) inviteOverBacklog(to ranges.ReplicaID, node ranges.NodeID) {
 	l := r.lead
 	(*raftStorage)(r).recall(node, new(raftlog.Recall), func() {
-		if r.lead != l || r.Settings.ClusterVersion < version.SizedSkips {
+		if r.lead != l {
 			return
 		}
 		if m := r.invitation(); logonly.AllowsSkip(&m) && logonly.Counts(&r.Own, r.Log.Last()) == r.Log.Last() {

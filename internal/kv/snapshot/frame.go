@@ -26,7 +26,7 @@ const (
 	kindOffer     kind = iota + 1 // The offer, and the sender's load.
 	kindWait                      // Alive, but held up. From either end.
 	kindAccept                    // The sender may open its data.
-	kindGrant                     // The sender may send one more chunk. It carries a stamp, and then the latest chunk's queueing, which 0.2.0 ignores.
+	kindGrant                     // The sender may send one more chunk. It carries a stamp, and then the latest chunk's queueing.
 	kindChunk                     // The stamp of its grant, and the next bytes of the snapshot.
 	kindEnd                       // All chunks have been sent.
 	kindInstalled                 // The snapshot is durable and in use.

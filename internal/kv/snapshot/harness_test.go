@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
@@ -30,7 +29,6 @@ type peer struct {
 	id        ranges.NodeID
 	engine    engine.Engine
 	room      atomic.Int64
-	upgrading atomic.Bool // Its cluster has nodes of 0.2.0.
 	busySince atomic.Pointer[time.Time]
 
 	// On the loop, which is a lock.
@@ -162,13 +160,7 @@ func newPeer(t testing.TB, id ranges.NodeID, db engine.Engine, dial func(context
 	}
 	p.room.Store(1 << 40)
 	p.Manager = New(Config{
-		Served: p.served,
-		ClusterVersion: func() version.Version {
-			if p.upgrading.Load() {
-				return version.V0_2
-			}
-			return version.Binary
-		},
+		Served:    p.served,
 		Do:        func(f func(Store)) { p.do(func() { f(p) }) },
 		NotNeeded: errNotNeeded, Engine: db, Dial: dial,
 		Room: func() ranges.Room { return ranges.Room{Free: p.room.Load()} },

@@ -8,32 +8,27 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
-// Eight chunks in each round trip of 40 ms are 13 MB/s. A sender of 0.2.0 hangs up if it is granted more.
-func TestAFarNodeGetsAWiderWindowOnceTheUpgradeIsFinished(t *testing.T) {
-	for upgrading, takes := range map[bool]time.Duration{false: time.Second, true: 5 * time.Second} {
-		scenario(t, func(t *testing.T, n *network, from, to *peer) {
-			n.delay = 20 * time.Millisecond
-			to.upgrading.Store(upgrading)
-			from.serveClients()
-			start := time.Now()
-			succeeds(t, from.offer(2, 2, megabytes(60), ranges.Balance))
-			between(t, start, takes*7/10, takes*11/10)
-		})
-	}
+// Eight chunks in each round trip of 40 ms are 13 MB/s.
+func TestAFarNodeGetsAWiderWindow(t *testing.T) {
+	scenario(t, func(t *testing.T, n *network, from, to *peer) {
+		n.delay = 20 * time.Millisecond
+		from.serveClients()
+		start := time.Now()
+		succeeds(t, from.offer(2, 2, megabytes(60), ranges.Balance))
+		between(t, start, 700*time.Millisecond, 1100*time.Millisecond)
+	})
 }
 
 // The receiver's disk has a queue, so its pace is at the floor of 10 MiB/s.
 func TestACopyIsNotPacedBelowItsRangesWrites(t *testing.T) {
 	for _, c := range []struct {
-		writes    uint32
-		fixed     int64
-		upgrading bool
-		takes     time.Duration
+		writes uint32
+		fixed  int64
+		takes  time.Duration
 	}{
 		{writes: 20 << 20, takes: time.Second},
 		{writes: 1 << 20, takes: 4 * time.Second},
 		{writes: 20 << 20, fixed: 10 << 20, takes: 4 * time.Second},
-		{writes: 20 << 20, upgrading: true, takes: 4 * time.Second},
 	} {
 		scenario(t, func(t *testing.T, _ *network, from, to *peer) {
 			slowSyncs := func(done func() bool) {
@@ -43,7 +38,6 @@ func TestACopyIsNotPacedBelowItsRangesWrites(t *testing.T) {
 				}
 			}
 			to.SetRate(c.fixed)
-			from.upgrading.Store(c.upgrading)
 			slowSyncs(func() bool { return to.Stats().RateBytesPerS == 10<<20 })
 			o, start := newOffer(2, 1, 2, 40<<20, ranges.Balance), time.Now()
 			o.WriteBytesPerS = c.writes

@@ -316,10 +316,8 @@ func (in *inflow) take(payload []byte, asked stamp) error {
 	if int64(in.chunks) > in.granted.Load() {
 		return unexpected(kindChunk)
 	}
-	window := flow.LeastWindow
-	if in.wide() {
-		in.withFlow(func() { window = in.flow.Window(in.link.leastTrip) })
-	}
+	var window int
+	in.withFlow(func() { window = in.flow.Window(in.link.leastTrip) })
 	in.window--
 	in.widen(window)
 	// The offer's size was only an estimate, and others write to the disk too.

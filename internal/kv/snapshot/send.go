@@ -161,13 +161,9 @@ func (s *sender) takeGrant(payload []byte) error {
 }
 
 func (s *sender) converse() error {
-	offer := s.offer
-	if !s.wide() {
-		offer.WriteBytesPerS = 0
-	}
 	var load float64
 	s.withFlow(func() { load = s.flow.Load() })
-	if err := s.link.write(kindOffer, appendOffer(nil, offer, load)); err != nil {
+	if err := s.link.write(kindOffer, appendOffer(nil, s.offer, load)); err != nil {
 		return err
 	}
 	if accepted, err := s.awaitAnswer(kindAccept); !accepted {

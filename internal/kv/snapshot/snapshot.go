@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
@@ -66,11 +65,10 @@ type Config struct {
 	Dial   func(ctx context.Context, to ranges.NodeID) (net.Conn, error)
 
 	// The rest may be nil. The functions are called from any goroutine.
-	Machine        func() pace.Window // With the engine's health, the cores and the loops' lag.
-	ClusterVersion func() version.Version
-	Served         func() time.Duration // The total time that clients' requests have spent in the node.
-	Room           func() ranges.Room
-	Log            *slog.Logger
+	Machine func() pace.Window   // With the engine's health, the cores and the loops' lag.
+	Served  func() time.Duration // The total time that clients' requests have spent in the node.
+	Room    func() ranges.Room
+	Log     *slog.Logger
 }
 
 // A Manager sends and receives all the snapshots of one node. It is safe for concurrent use.
@@ -93,9 +91,6 @@ type Manager struct {
 func New(cfg Config) *Manager {
 	if cfg.Machine == nil {
 		cfg.Machine = func() pace.Window { return pace.Window{} }
-	}
-	if cfg.ClusterVersion == nil {
-		cfg.ClusterVersion = func() version.Version { return version.Binary }
 	}
 	if cfg.Served == nil {
 		cfg.Served = func() time.Duration { return 0 }
@@ -121,8 +116,6 @@ func (m *Manager) Close() {
 	m.running.Wait()
 	m.closeIdle(0)
 }
-
-func (m *Manager) wide() bool { return m.cfg.ClusterVersion() >= version.WideSnapshots }
 
 // begin counts a stream that Close must wait for, unless it is too late.
 func (m *Manager) begin() bool {

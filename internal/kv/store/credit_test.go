@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -23,9 +22,6 @@ func newCreditTrio(t *testing.T) *creditTrio {
 	c := &creditTrio{trio: newTrio(t, 1), codes: map[wire.Code]int{}}
 	c.leader = c.leaders[0]
 	c.followers = [2]*member{c.members[c.leader.id%3], c.members[(c.leader.id+1)%3]}
-	for _, m := range c.members {
-		m.store.Configure(Settings{ClusterVersion: version.Binary})
-	}
 	return c
 }
 

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -219,7 +218,6 @@ func TestCommittedEntriesAreNotOverwritten(t *testing.T) {
 // Since the copy, replica 4 has taken the place of replica 3, which says nothing any more.
 func TestACopyAsksTheVotersOfTheLatestDescriptor(t *testing.T) {
 	v := newThird(t, Config{Doubted: true})
-	v.store.Configure(Settings{ClusterVersion: version.V0_2})
 	later := *ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)
 	later.Generation, later.Replicas = 5, []ranges.Replica{later.Replicas[0], later.Replicas[1], {ID: 4, Node: 4, Role: ranges.Voter}}
 	answer := func(from ranges.ReplicaID, last ranges.Index, desc *ranges.Descriptor) {
@@ -246,7 +244,6 @@ func TestACopyAsksTheVotersOfTheLatestDescriptor(t *testing.T) {
 // Replica 3 has been removed, and says nothing. Replica 2 has lost its data. So only replica 4, which is new, has the descriptor.
 func TestACopyAsksACandidateThatItDoesNotKnow(t *testing.T) {
 	v := newThird(t, Config{Doubted: true})
-	v.store.Configure(Settings{ClusterVersion: version.V0_2})
 	v.grants(4, 9)
 	v.run(v.store, time.Second)
 	if !v.asked[4] {
@@ -310,7 +307,6 @@ func newLoneCopy(t *testing.T) *third {
 	var err error
 	v.store, err = Open(Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1)), Doubted: true}, v, v.log, v.lone)
 	v.must(err)
-	v.store.Configure(Settings{ClusterVersion: version.V0_2})
 	v.run(v.store, 2*time.Second)
 	return v
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica"
@@ -109,7 +108,7 @@ func (e *endings) refusal(req *wire.Request) wire.Response {
 // askAround has the waiting replicas that know nobody to ask try one more member of the cluster.
 func (e *endings) askAround() {
 	members := e.node.Settings.Members
-	if len(members) == 0 || e.node.Settings.ClusterVersion < version.Merges {
+	if len(members) == 0 {
 		return
 	}
 	e.waiting.asked++

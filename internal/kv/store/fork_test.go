@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"hash/crc32"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -107,7 +105,6 @@ func TestLogsAreComparedWhereTheyJoin(t *testing.T) {
 // Raft would acknowledge the committed entry, which the leader has yet to write.
 func TestALeaderWithAShorterLogOfTheSameTermIsNotFollowed(t *testing.T) {
 	v := newThird(t, Config{})
-	v.store.Configure(Settings{ClusterVersion: version.V0_2})
 	v.must(v.hear(message(raftpb.MsgApp, 3, 2, 1, 1, 1), wire.Extra{}))
 	if v.sum == nil || v.sum.Through != 2 {
 		t.Fatalf("the replica asks for %+v", v.sum)
@@ -120,7 +117,6 @@ func TestALeaderWithAShorterLogOfTheSameTermIsNotFollowed(t *testing.T) {
 
 func TestAForkWithinOneTermIsKeptOnceItsEntriesAreGone(t *testing.T) {
 	v := newThird(t, Config{})
-	v.store.Configure(Settings{ClusterVersion: version.V0_2})
 	v.log.Group(ranges.FirstRange).Truncate(2)
 	v.follows()
 	if err := newSummer(t, lateSplit).answer(v); !errors.Is(err, replica.ErrForked) {
@@ -143,7 +139,6 @@ func TestLogsAreComparedByWhatIsLeftOfTheirEntries(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSummer(t, c.data)
 			for range c.elections {
-				s.store.Configure(Settings{ClusterVersion: version.V0_2})
 				s.store.Submit(&wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), ID: wire.WriteID{Session: 1, Seq: 1}, Since: s.now, Deadline: clock.Never}, func(wire.Response) {})
 				s.run(s.store, 2*time.Second)
 				s.log.Group(ranges.FirstRange).Truncate(3)
@@ -154,7 +149,6 @@ func TestLogsAreComparedByWhatIsLeftOfTheirEntries(t *testing.T) {
 			}
 			term, _ := s.store.Leads(ranges.FirstRange)
 			v := newThird(t, Config{})
-			v.store.Configure(Settings{ClusterVersion: version.V0_2})
 			v.log.Group(ranges.FirstRange).Truncate(2)
 			v.must(v.hear(message(raftpb.MsgApp, 3, term, 3, 2, 2), wire.Extra{}))
 			if err := s.answer(v); !errors.Is(err, c.want) {
@@ -214,26 +208,5 @@ func TestASnapshotShowsAFork(t *testing.T) {
 				t.Error("the snapshot was not installed")
 			}
 		})
-	}
-}
-
-// A replica that runs 0.2.0 may follow no leader until it has a checksum, and may not leave until a member has told how the terms began.
-func TestTheQuestionsOfTheLastReleaseAreAnswered(t *testing.T) {
-	ask := func(s *summer, from ranges.ReplicaID, asked wire.Sum) wire.Sum {
-		s.sum = &wire.Sum{}
-		s.store.Receive(2, &wire.Message{Kind: wire.KindAskSum, Range: ranges.FirstRange, From: from, To: 1, Sum: &asked})
-		s.run(s.store, 10*time.Millisecond)
-		return *s.sum
-	}
-	const term2 = "\x02\x00\x00\x00\x00\x00\x00\x00"
-	want := crc32.ChecksumIEEE([]byte(term2 + string(lateSplit) + term2))
-	s := newSummer(t, lateSplit)
-	if got := ask(s, 2, wire.Sum{Term: 3, Through: 3}); got.After != 1 || got.Checksum != want {
-		t.Errorf("the leader answers %+v, and not the checksum %d", got, want)
-	}
-	state := s.store.replicas[ranges.FirstRange].State
-	state.Desc = &ranges.Descriptor{ID: ranges.FirstRange, Replicas: state.Desc.Replicas, NextReplica: 3} // Replica 2 has come and gone.
-	if got := ask(s, 2, wire.Sum{}); got.Through != state.Applied || got.Openings == "" {
-		t.Errorf("a removed replica is told %+v", got)
 	}
 }

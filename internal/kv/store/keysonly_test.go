@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
@@ -22,7 +21,6 @@ func TestAScanOfKeysOnlyReadsValuesOnlyForTheirDeadlines(t *testing.T) {
 	l := newLone(t)
 	s, err := l.open()
 	l.must(err)
-	s.node.Settings.ClusterVersion = version.V0_2
 	l.run(s, time.Second)
 	put := func(key byte, ttl time.Duration) {
 		req := &wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte{key}, Value: make([]byte, wire.MaxValueBytes)}

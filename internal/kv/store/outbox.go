@@ -3,7 +3,6 @@ package store
 import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -30,12 +29,6 @@ func (sh *shard) flushOutbox() {
 }
 
 func (s *Store) sendHeartbeat(to ranges.NodeID, heartbeat *wire.Heartbeat) {
-	if s.node.Settings.ClusterVersion < version.LinkCounts {
-		heartbeat.Taken = 0
-	}
-	if s.node.Settings.ClusterVersion < version.VouchedReads {
-		heartbeat.Heard, heartbeat.Machine = 0, 0
-	}
 	s.messagesSent.Add(1)
 	s.env.Send(to, &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: heartbeat})
 }

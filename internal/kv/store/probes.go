@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 )
@@ -51,12 +50,8 @@ func (s *Store) answerProbes(now clock.Time) (next clock.Time) {
 			p.turns--
 			waiting = append(waiting, p)
 		} else {
-			answer := &wire.Probe{Sent: p.probe.Sent, Bulk: p.probe.Bulk, Answer: true, Sync: s.disk.syncTime(now)}
-			if s.node.Settings.ClusterVersion >= version.LinkCredit {
-				room := s.node.Limit(maxUnsyncedBytes) - s.node.Log.Unsynced()
-				answer.Grants, answer.Room = true, max(room, 0)/int64(max(s.node.Peers.Sharing(), 1))
-			}
-			s.sendProbe(p.from, answer)
+			room := max(s.node.Limit(maxUnsyncedBytes)-s.node.Log.Unsynced(), 0) / int64(max(s.node.Peers.Sharing(), 1))
+			s.sendProbe(p.from, &wire.Probe{Sent: p.probe.Sent, Bulk: p.probe.Bulk, Answer: true, Sync: s.disk.syncTime(now), Grants: true, Room: room})
 		}
 	}
 	s.probes.asked = waiting

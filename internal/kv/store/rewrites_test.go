@@ -8,7 +8,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 )
@@ -26,7 +25,6 @@ func (l *lone) openWriter(cfg Config) *writer {
 	cfg.Node, cfg.Boot, cfg.Rand = 1, 1, rand.New(rand.NewPCG(1, 1))
 	s, err := Open(cfg, l, l.log, l)
 	l.must(err)
-	s.node.Settings.ClusterVersion = version.Binary
 	l.run(s, time.Second)
 	return &writer{Store: s, answers: map[wire.Code]int{}, ledger: admission.NewLedger[struct{}](1), client: admission.Client{Party: 1}}
 }

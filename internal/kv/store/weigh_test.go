@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -78,16 +77,13 @@ func TestWhichTransactionsAreWeighed(t *testing.T) {
 	keys, add := l.fillRanges(w, 2, 4, 1), wire.Step{Op: wire.Append}
 	for i, c := range []struct {
 		wire.Transaction
-		cluster version.Version
 		weighed bool
 	}{
-		{onEach(keys, add), version.Weighing, true},
-		{onEach(keys[:1], slices.Repeat([]wire.Step{{Op: wire.Get}}, 5)...), version.Weighing, true},
-		{onEach(keys, add), version.V0_3, false},
-		{onEach(keys[2:6], slices.Repeat([]wire.Step{add}, 100)...), version.Weighing, false},
-		{onEach(keys, wire.Step{Op: wire.Put}), version.Weighing, false},
+		{onEach(keys, add), true},
+		{onEach(keys[:1], slices.Repeat([]wire.Step{{Op: wire.Get}}, 5)...), true},
+		{onEach(keys[2:6], slices.Repeat([]wire.Step{add}, 100)...), false},
+		{onEach(keys, wire.Step{Op: wire.Put}), false},
 	} {
-		w.node.Settings.ClusterVersion = c.cluster
 		if resp, calls := l.commit(w, c.Transaction); resp.Code != wire.OK || (calls[wire.Weigh] > 0) != c.weighed {
 			t.Errorf("case %d got %v after the calls %v", i, resp.Code, calls)
 		}
@@ -189,10 +185,6 @@ func TestSlicesOfALongValueCostOnlyTheirBytes(t *testing.T) {
 	}
 	if resp, _ := l.commit(w, of(wire.Slice{Last: -1})); resp.Detail != wire.ReadsTooMuch().Detail {
 		t.Errorf("slices of it all got %v %q", resp.Code, resp.Detail)
-	}
-	w.node.Settings.ClusterVersion = version.V0_3
-	if resp, calls := l.commit(w, of(wire.EmptySlice)); resp.Code != wire.Locked || calls[wire.Prepare] > 0 {
-		t.Errorf("before the upgrade they got %v after the calls %v", resp.Code, calls)
 	}
 }
 

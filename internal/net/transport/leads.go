@@ -51,7 +51,7 @@ func (c *Conn) AskLeads(then func(wire.Leads)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	claim := admission.Claim{Kind: admission.Reads, Cost: admission.LookupCost}
-	if c.knowsLeads && c.turnstiles[claim.Kind].Open(claim.Flow, claim.Cost) {
+	if c.turnstiles[claim.Kind].Open(claim.Flow, claim.Cost) {
 		_ = c.send(itemLeads, noBody, claim, leadsWaiter(then)) // A failure is as good as no answer.
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/virtual"
 	"github.com/drover-kv/drover/internal/base/codec"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -63,7 +62,7 @@ func TestAWaitForATurnHoldsUpNeitherAnotherConnectionNorAStop(t *testing.T) {
 			near, far := net.Pipe()
 			account := accountFor(far)
 			context.AfterFunc(ctx, closer(far, account)) // As a Server does.
-			go func() { ended <- serveClient(ctx, far, account, services, version.Binary) }()
+			go func() { ended <- serveClient(ctx, far, account, services) }()
 			go io.Copy(io.Discard, near)
 			req := wire.Request{Op: wire.Put, Range: 2, Key: []byte(key), ID: wire.WriteID{Session: wire.SessionID(1 + i), Seq: 1}, Deadline: clock.Never}
 			f := newFrames()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock/virtual"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/net/quota"
 )
 
@@ -18,7 +17,7 @@ func TestStalledAndIdleClientsAreDropped(t *testing.T) {
 	} {
 		virtual.Test(t, func(t *testing.T) {
 			ours, theirs := net.Pipe()
-			go serveClient(t.Context(), ours, accountFor(ours), &Services{Clients: echo, port: newPort(Room{})}, version.Binary)
+			go serveClient(t.Context(), ours, accountFor(ours), &Services{Clients: echo, port: newPort(Room{})})
 			began := time.Now()
 			io.WriteString(theirs, sent)
 			io.Copy(io.Discard, theirs)

@@ -74,11 +74,10 @@ func (p *Peers) replaceTimekeeper() {
 	if err != nil {
 		return
 	}
-	if k := &p.timekeeper; conn.lendsClock {
-		k.mu.Lock()
-		conn, k.conn = k.conn, conn
-		k.mu.Unlock()
-	}
+	k := &p.timekeeper
+	k.mu.Lock()
+	conn, k.conn = k.conn, conn
+	k.mu.Unlock()
 	if conn != nil {
 		conn.Close()
 	}

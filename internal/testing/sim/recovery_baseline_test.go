@@ -61,13 +61,14 @@ func TestARecoveryReplaysAPartPastADroppedSweepAndMerge(t *testing.T) {
 	}
 }
 
-const allAsOld = "cluster-version 0.3.0 n1 n2 n3 n4\n"
+// noBaselines leaves logs as 0.3.0 has stored them.
+const noBaselines = "tighten-disk n1 n2 n3 n4\n"
 
 func TestARecoveryReplaysAPartWithoutABaseline(t *testing.T) {
 	if knownbug.Expect(t, "recover-stops-at-a-dropped-split", "the write is lost") {
 		return
 	}
-	s := recoverPastADroppedSplit(t, allAsOld)
+	s := recoverPastADroppedSplit(t, noBaselines)
 	if got := s.run("get x"); got != "get x: ok new\n" {
 		t.Errorf("the write is lost: %s", got)
 	}

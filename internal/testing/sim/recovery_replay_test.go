@@ -150,7 +150,7 @@ func TestANodeOfTheLastReleaseReplaysNoTransaction(t *testing.T) {
 func TestARecoveryFollowsNoDeadSplit(t *testing.T) {
 	for name, setUp := range map[string]string{
 		"as-now":                  "name-parts as-now",
-		"as-0.3.0":                "name-parts as-0.3.0\n" + allAsOld,
+		"as-0.3.0":                "name-parts as-0.3.0\n" + noBaselines,
 		"as-0.3.0-with-baselines": "name-parts as-0.3.0", // The part is first written to after the upgrade.
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
@@ -32,7 +31,7 @@ type lastOffer struct {
 
 // LeftBehind reports whether f is a full voter that lacks entries, and is sent none.
 func (j *Judge) LeftBehind(f *view.Follower) bool {
-	if !j.full(f) || f.Match >= j.State.Applied || !f.Peer.Answers() || j.Settings.ClusterVersion < version.SmallerCopies {
+	if !j.full(f) || f.Match >= j.State.Applied || !f.Peer.Answers() {
 		return false
 	}
 	member, _ := j.State.Desc.Replica(f.ID)
@@ -74,5 +73,5 @@ func (j *Judge) TakeScanTurn() bool {
 
 // snapshotIsSmaller reports whether the entries that f is known to lack would take more of its room than a snapshot.
 func (j *Judge) snapshotIsSmaller(f *view.Follower) bool {
-	return j.Settings.ClusterVersion >= version.SmallerCopies && f.Match >= j.Log.Truncated() && j.Log.BytesAfter(f.Match) > j.State.Size.Credible()
+	return f.Match >= j.Log.Truncated() && j.Log.BytesAfter(f.Match) > j.State.Size.Credible()
 }

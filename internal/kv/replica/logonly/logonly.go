@@ -21,7 +21,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
@@ -43,7 +42,7 @@ type Copies struct {
 
 func (c *Copies) learn(o *view.Own) {
 	c.second = true
-	if !o.Backed && c.held == 0 && o.Settings.ClusterVersion >= version.BackedLogs {
+	if !o.Backed && c.held == 0 {
 		o.Backed = true
 		o.Log.Append(o.HardState(), nil) // Nothing waits for it.
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -47,5 +46,5 @@ func (m *Merger) Keep(d time.Duration) bool {
 }
 
 func (m *Merger) mayChangeKeep() bool {
-	return m.Settings.ClusterVersion >= version.CountedKeeps && m.State.Applied >= m.keeping.logged && !m.Holds() && !m.State.Frozen()
+	return m.State.Applied >= m.keeping.logged && !m.Holds() && !m.State.Frozen()
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
@@ -100,7 +99,7 @@ func (v *Vouched) Relay(o *view.Own, to ranges.Replica) *raftpb.Message {
 // appendAfter returns nil unless the leader of this very term could have sent that append.
 func (v *Vouched) appendAfter(o *view.Own, to ranges.ReplicaID, after ranges.Index) *raftpb.Message {
 	term, inLog := o.Log.Term(after)
-	if !v.acknowledged || o.Term != v.term || o.Commit >= v.index || !inLog || o.Settings.ClusterVersion < version.LogOnlyVoter {
+	if !v.acknowledged || o.Term != v.term || o.Commit >= v.index || !inLog {
 		return nil
 	}
 	m := raftgroup.NewMessage(raftpb.MsgApp, o.Self, to, v.term)

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/kv/replica/view/viewtest"
 )
 
@@ -15,7 +14,7 @@ func TestOnlyTheVouchedEntryIsRelayed(t *testing.T) {
 	for _, term := range []ranges.Term{viewtest.Term, viewtest.Term + 1} {
 		r := viewtest.New(t, viewtest.Voters())
 		index := r.Append(0)
-		r.Term, r.Settings.ClusterVersion = term, version.Binary
+		r.Term = term
 		var v Vouched
 		v.Hear(2, term, index)
 		ack := r.NewMessage(raftpb.MsgAppResp, 2)

@@ -15,7 +15,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
 
@@ -107,8 +106,6 @@ func (m *Mover) copyTo(f *view.Follower) *copying {
 func (m *Mover) Begin(next *ranges.Descriptor, preferredLeader ranges.NodeID) (ranges.Step, error) {
 	step := ranges.AddLearner
 	switch {
-	case len(next.Replicas) > ranges.Copies+1 && m.Settings.ClusterVersion < version.FiveReplicas:
-		return 0, fmt.Errorf("%v already has %d replicas", next.ID, ranges.Copies)
 	case next.Joint() && !next.Quorum(m.dependable) && !mutant.On("removal-leaves-no-majority"):
 		return 0, errors.New("the other voters would have no healthy majority")
 	case next.Joint():

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/rewrite"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
@@ -35,7 +34,7 @@ type weighing struct {
 // weigh leads to r's first attempt, or to its answer.
 func (co *coordinator) weigh(r *run) {
 	uses := statemachine.WholeUses(&r.all.Transaction)
-	if co.Settings.ClusterVersion < version.Weighing || r.ofProgram() || co.skipsWeighing(r, uses) {
+	if r.ofProgram() || co.skipsWeighing(r, uses) {
 		co.firstAttempt(r)
 		return
 	}

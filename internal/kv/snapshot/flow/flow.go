@@ -22,7 +22,7 @@ import (
 // Each higher priority finds room for as many again.
 const maxQueuedOffers = 1024
 
-// The bounds of Control.Window. A sender of 0.2.0 takes no more than the least.
+// The bounds of Control.Window.
 const LeastWindow, WidestWindow = 8, 256
 
 // The reasons for which an offer is refused.
