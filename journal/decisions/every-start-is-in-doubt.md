@@ -23,7 +23,7 @@ It also overlooked that a third case, a killed process, can be told from both, a
 - **"We all stopped together" is no excuse.** To stop all, take snapshots and start two of three is just how operators make this case.
 - **A node that is alone is excused,** if `--join` names nobody else. For it alone a seal stays, of one inode and its times, so that a copy of its files is still caught. A token that is ahead puts it in doubt, and does not retire the only copy.
 - **`/readyz` fails while the doubt is ending.** A rolling reboot would otherwise stop the next node too soon. It passes once no replica has caught up for 3 s, or a site that had lost one machine would lose its whole load balancer.
-- **Tokens are named after the store and its path.** Each start deletes those whose store neither runs nor is at that path. They lie in a directory that only their user can write. macOS has no tmpfs, so there a token also names the kernel's boot; that was compiled, and not run.
+- **Tokens are named after the store and its path.** Each start deletes those whose store neither runs nor is at that path, [unless it may be alone](../bugs/sweep-takes-a-lone-nodes-token.md). They lie in a directory that only their user can write. macOS has no tmpfs, so there a token also names the kernel's boot; that was compiled, and not run.
 - With five replicas, three undoubted voters would do in place of all four. [That takes one more condition](five-replicas.md).
 
 ## What it costs

@@ -19,6 +19,10 @@ type StartToken struct {
 	Before uint64 `json:"before"`
 	Begun  bool   `json:"-"`
 
+	// Dispensable says that without the token the next start would be in doubt, so that its loss costs only time.
+	// A cluster's only node would be excused, and serve an old disk.
+	Dispensable bool `json:"dispensable,omitempty"`
+
 	// Synced covers every vote and acknowledgement that has left the store.
 	Synced uint64 `json:"-"`
 }

@@ -72,10 +72,10 @@ func TestATokenOutlastsItsProcessButNotItsStore(t *testing.T) {
 	tokens, err := OpenTokenDir(memoryDir(t))
 	succeeds(t, err)
 	defer tokens.Close()
-	want := StartToken{Boot: 2, Nonce: 22, Before: 11, Begun: true, Synced: 100}
+	want := StartToken{Boot: 2, Nonce: 22, Before: 11, Begun: true, Synced: 100, Dispensable: true}
 	stopped, removed, retired, hidden := newStoreDir(t), newStoreDir(t), newStoreDir(t), newStoreDir(t)
 	for _, d := range []*Dir{stopped, removed, retired, hidden} {
-		live, err := tokens.Replace(d, StartToken{Boot: 2, Nonce: 22, Before: 11, Synced: 5})
+		live, err := tokens.Replace(d, StartToken{Boot: 2, Nonce: 22, Before: 11, Synced: 5, Dispensable: true})
 		succeeds(t, err)
 		live.Begin()
 		live.Advance(100)
@@ -97,6 +97,28 @@ func TestATokenOutlastsItsProcessButNotItsStore(t *testing.T) {
 	tokens.session = "after a reboot"
 	if got := tokens.Load(stopped); got != (StartToken{}) {
 		t.Errorf("%+v has outlasted the machine's memory", got)
+	}
+}
+
+func TestATokenThatIsNeededOutlastsTheRestoreOfItsDisk(t *testing.T) {
+	for name, meanwhile := range map[string]func(path string) error{
+		"unmounted":   os.RemoveAll,
+		"half copied": func(path string) error { return os.Truncate(filepath.Join(path, identityFile), 0) },
+		"hidden by another container's": func(path string) error {
+			return writeFile(filepath.Join(path, identityFile), Identity{Cluster: 8, Node: 1})
+		},
+	} {
+		tokens, err := OpenTokenDir(memoryDir(t))
+		succeeds(t, err)
+		defer tokens.Close()
+		d, want := newStoreDir(t), StartToken{Boot: 2, Nonce: 22}
+		live, err := tokens.Replace(d, want)
+		live.Close()
+		succeeds(t, err, meanwhile(d.path))
+		tokens.Sweep()
+		if got := tokens.Load(d); got != want {
+			t.Errorf("a disk that was %s has the token %+v", name, got)
+		}
 	}
 }
 

@@ -221,7 +221,8 @@ func (t *LiveToken) Close() {
 	}
 }
 
-// Sweep deletes the tokens of stores that neither run nor are where they were. A mistake costs a doubt, and no more.
+// Sweep deletes the Dispensable tokens of stores that neither run nor are where they were. So it seems of a store whose
+// disk is being put back, which is just when its token is needed.
 // It reads other nodes' directories, and so may wait for their disks.
 func (d *TokenDir) Sweep() {
 	if d == nil {
@@ -245,7 +246,7 @@ func (d *TokenDir) sweep(name string) {
 	}
 	_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
 	r, err := d.read(name)
-	if err == nil {
+	if err == nil && r.Dispensable {
 		var id Identity
 		id, err = Read(r.Path)
 		if err == nil && ownerOf(r.Path, id) != r.tokenOwner {

@@ -84,6 +84,7 @@ func (h *storeHost) beginBoot(history identity.History) (err error) {
 	begun := history.Begin(identity.NewNonce(h.dir.Identity().Doubted))
 	h.token, err = h.tokens.Replace(h.dir, identity.StartToken{
 		Boot: begun.Latest().Boot, Nonce: begun.Latest().Nonce, Before: history.Latest().Nonce, Synced: uint64(h.raftLog.Synced()),
+		Dispensable: len(h.cfg.Join) > 1 && !h.isAlone(), // With a shorter list, a disk from before the others came may be excused.
 	})
 	h.noteTokenless(err)
 	h.onClose(h.token.Close)

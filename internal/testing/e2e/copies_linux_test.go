@@ -334,7 +334,24 @@ func TestAMovedClusterOfOneServesOnceItIsTrusted(t *testing.T) {
 // It has nobody to ask, so it is excused. But its token still catches contents that are put back in place.
 func TestAClusterOfOneServesAfterAReboot(t *testing.T) {
 	needsCores(t, 2)
-	c := start(t, localcluster.Options{Nodes: 1})
+	putBackAClusterOfOne(t, func(forgetful) {})
+}
+
+// A node that starts sweeps the machine's tokens, and meets this one's identity as cp has just emptied it.
+func TestAClusterOfOneKeepsItsTokenWhileItIsPutBack(t *testing.T) {
+	needsCores(t, 2)
+	putBackAClusterOfOne(t, func(f forgetful) {
+		check(t, os.Truncate(filepath.Join(f.b.Dir, "identity.json"), 0))
+		tokens, err := identity.OpenTokenDir(f.b.TokenDir())
+		check(t, err)
+		defer tokens.Close()
+		tokens.Sweep()
+	})
+}
+
+// Its tokens lie apart, since the nodes of earlier releases that other tests run would sweep them.
+func putBackAClusterOfOne(t *testing.T, meanwhile func(forgetful)) {
+	c := start(t, localcluster.Options{Nodes: 1, Flags: onAnotherMachine(t, nil)})
 	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
 	f.put("k", "new")
 	f.Kill()
@@ -350,6 +367,7 @@ func TestAClusterOfOneServesAfterAReboot(t *testing.T) {
 			check(t, os.Remove(path))
 		}
 	}
+	meanwhile(f)
 	f.shell("cp", "-r", backup+"/.", f.b.Dir)
 	f.startAndAwait(f.b)
 	f.statusSays("its disk is in doubt")

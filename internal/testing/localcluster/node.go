@@ -176,9 +176,17 @@ func (n *Node) Kill() {
 	}
 }
 
+// TokenDir returns the node's --token-dir, or nothing if it has the usual one.
+func (n *Node) TokenDir() string {
+	if i := slices.Index(n.Flags, "--token-dir"); i >= 0 {
+		return n.Flags[i+1]
+	}
+	return ""
+}
+
 // LoseToken makes the next start of a node that is down look like one after a reboot.
 func (n *Node) LoseToken() error {
-	tokens, err := identity.OpenTokenDir("")
+	tokens, err := identity.OpenTokenDir(n.TokenDir())
 	if err != nil {
 		return err
 	}
