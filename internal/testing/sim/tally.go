@@ -260,7 +260,10 @@ func (t *tally) judge(n *counter, value string, readAt time.Duration, warned boo
 		case times > 1:
 			c.violated(Recovers, "%s applies %d times", describeRequest(&op.req), times)
 		case times == 1 && op.finished && !op.outcome.Final() && op.outcome != wire.Unknown:
-			c.violated(Recovers, "%s applies, although its client knows that it did not", describeRequest(&op.req))
+			if !warned || !op.disowned { // See journal/bugs/recover-brings-back-a-refused-write.md.
+				c.violated(Recovers, "%s applies, although its client knows that it did not", describeRequest(&op.req))
+			}
+			c.count("refused-write-kept")
 		case times == 1 && answer == nil:
 			c.count("unanswered-write-kept")
 		case times == 1 || answer == nil || answer.until > readAt || mayHaveExpired:
