@@ -139,7 +139,7 @@ func (p *process) endDoubt() {
 		return
 	}
 	var lacksVoter, lacksEntry bool
-	for _, r := range p.c.ledger.all {
+	for _, r := range p.c.ledger.known() { // A power cut may have taken it back to before a merge.
 		if s, _ := p.store.Status(r.id); s.InDoubt {
 			voters := p.c.votersSince(r, r.latest().Generation)
 			lacksVoter = lacksVoter || p.votesAlone(r, s.Desc) || slices.ContainsFunc(voters, func(n *node) bool { return n.destroyed })

@@ -61,6 +61,7 @@ type processLedger struct {
 	local      []ranges.RangeID
 	localKnown bool
 	seen       map[ranges.RangeID]replica.Status
+	told       map[ranges.RangeID]ranges.Index // The highest commit that it has sent as a leader, if that was news.
 	burials    []burial
 	waiting    []*arrival
 }
@@ -73,7 +74,7 @@ type burial struct {
 }
 
 func newProcessLedger() processLedger {
-	return processLedger{seen: map[ranges.RangeID]replica.Status{}}
+	return processLedger{seen: map[ranges.RangeID]replica.Status{}, told: map[ranges.RangeID]ranges.Index{}}
 }
 
 func (r *rangeLedger) latest() *ranges.Descriptor { return r.descs[len(r.descs)-1] }
@@ -241,6 +242,29 @@ func (l *ledger) observe(p *process) {
 	l.checkLeftovers(p)
 	if l.c.expiring {
 		l.noteOffices(p)
+	}
+}
+
+// noteTold takes each message that p sends.
+func (l *ledger) noteTold(p *process, m *wire.Message) {
+	if t := m.Raft.GetType(); m.Kind != wire.KindRaft || t != raftpb.MsgApp && t != raftpb.MsgHeartbeat {
+		return
+	}
+	if r, commit := l.byID[m.Range], ranges.Index(m.Raft.GetCommit()); r != nil && commit > r.last {
+		p.told[m.Range] = max(p.told[m.Range], commit)
+	}
+}
+
+// observeLastWords stands in for observe after a turn that p has not lived through. The commits
+// that it has told of are judged as its own, or they would pass for ones that a follower has inferred.
+func (l *ledger) observeLastWords(p *process) {
+	for _, r := range l.ever {
+		if before, seen := p.seen[r.id]; seen && l.byID[r.id] == r && p.told[r.id] > r.last {
+			now := before
+			now.Commit = p.told[r.id]
+			l.c.count("commit-in-last-words")
+			l.commit(p, r, before, now)
+		}
 	}
 }
 

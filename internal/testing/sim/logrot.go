@@ -196,6 +196,7 @@ func (p *process) restartIfEntryLost() {
 	r := recover()
 	if err, _ := r.(error); errors.Is(err, raftlog.ErrLostEntry) {
 		p.c.count("restart-for-lost-entry")
+		p.c.ledger.observeLastWords(p)
 		p.stop(false)
 		p.start()
 	} else if r != nil {

@@ -72,6 +72,7 @@ func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 	if m.Kind != wire.KindHeartbeat {
 		c.net.lastTalk, c.net.lastSaid = c.now, m.Append(c.net.lastSaid[:0])
 		p.checkSent(m)
+		c.ledger.noteTold(p, m)
 	}
 	c.net.send(p.id, to, m)
 }
