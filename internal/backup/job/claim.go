@@ -10,7 +10,6 @@ import (
 	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
@@ -164,9 +163,6 @@ func (r *restore) open(ctx context.Context) error {
 // Dismiss gives up an unfinished restore, and lets clients in. The cluster's keys then count as theirs.
 // Having done so, it fails if the restore seemed to lack only its last step, but may have lost keys.
 func Dismiss(ctx context.Context, cfg Config) error {
-	if err := cfg.Status.Version.Require(version.ClosedRanges, "a restore"); err != nil {
-		return err
-	}
 	j, stop, err := start(ctx, cfg)
 	if err != nil {
 		return err

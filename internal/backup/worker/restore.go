@@ -129,10 +129,7 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 		return v, err
 	}
 	v.Recovery = list.Bar.Recovery
-	req := wire.Request{Op: wire.Scan, Limit: 1}
-	if list.ClusterVersion >= version.ClosedRanges {
-		req.Options.Flags = wire.ForRestore
-	}
+	req := wire.Request{Op: wire.Scan, Limit: 1, Options: wire.Options{Flags: wire.ForRestore}}
 	for err == nil {
 		var page wire.Response
 		page, err = settled(db.Do(ctx, req))
@@ -152,7 +149,7 @@ type RestoreChange struct{ Old, New Restore }
 
 var errTakenOver = api.Errorf(api.Refused, "another `drover restore` has taken over, or is under way; run only one at a time")
 
-var errNoGate = api.Errorf(api.Refused, "this `drover restore` would not keep clients out meanwhile; run that of version %v or later", version.ClosedRanges)
+var errNoGate = api.Errorf(api.Refused, "this `drover restore` would not keep clients out meanwhile; run that of version %v or later", version.OldestClient)
 
 // ErrRecovered stops a run that began before the latest recovery.
 var ErrRecovered = api.Errorf(api.Refused, "`drover recover` has run meanwhile, and may have lost keys that were loaded")
@@ -193,7 +190,7 @@ func (w *Worker) swapRestore(ctx context.Context, change RestoreChange) (rpc.Non
 		switch list, err := readMembers(ctx, db); {
 		case err != nil || list.Bar.Recovery != change.New.Recovery:
 			return rpc.None{}, cmp.Or[error](err, ErrRecovered)
-		case change.New.Backup != "" && change.New.Gate == 0 && list.ClusterVersion >= version.ClosedRanges:
+		case change.New.Backup != "" && change.New.Gate == 0:
 			return rpc.None{}, errNoGate
 		}
 		if resp, err := onSystemRange(ctx, db, api.RestoreKey, req); err != nil || resp.Code == wire.OK {

@@ -48,7 +48,7 @@ const (
 	Lagging       // It acknowledges or applies entries, but too late.
 	NeedsSnapshot // The entries that it lacks are gone, and a snapshot is on its way.
 
-	// Narrow is about a node: large packets do not reach it, so neither would a snapshot. It needs version.LinkCounts.
+	// Narrow is about a node: large packets do not reach it, so neither would a snapshot.
 	Narrow
 
 	// Verdicts is how many there are.

@@ -5,8 +5,7 @@ import "fmt"
 // An Era is the upper half of a Generation. A range keeps its era for life, and the parts of a split inherit it. A merge or a recovery
 // ends some ranges, and gives their keys to one of a later era. So generations rise along the history of every key.
 //
-// A client of 0.2.0 takes the whole era for the number of a recovery, and so drops the routes of merged ranges too.
-// Until version.Merges, an era is just that number. Afterwards it has the number above mergeBits, and a count from firstCounted below.
+// Until a cluster is at 0.3.0, an era is just that number. Afterwards it has the number above mergeBits, and a count from firstCounted below.
 type Era uint32
 
 const (
@@ -23,10 +22,10 @@ func (g Generation) Era() Era { return Era(g >> eraShift) }
 // First returns the generation at which the ranges that begin e start.
 func (e Era) First() Generation { return Generation(e) << eraShift }
 
-// CountsMerges reports whether e began after version.Merges.
+// CountsMerges reports whether e began in a cluster of 0.3.0 or later.
 func (e Era) CountsMerges() bool { return e >= firstCounted }
 
-// Era returns the one that r begins, after version.Merges. It is later than any that merges can reach before r.
+// Era returns the one that r begins, in a cluster of 0.3.0 or later. It is later than any that merges can reach before r.
 func (r Recovery) Era() Era { return Era(r)<<mergeBits | firstCounted }
 
 // Recovery returns the last recovery that rebuilt any keys of a range at generation g.

@@ -34,7 +34,7 @@ type PeerView struct {
 	Slow     []NodeID // Those that have a backlog, or nearly.
 	Abstains bool     // The observer does, from leading, because its followers ignored it.
 
-	// These are for the nodes' weights, and are empty before the gate version.Weights.
+	// These are for the nodes' weights.
 	Delays []NodeDelay // Of the peers that it has lately timed.
 	Busy   float64     // The share of their time that the observer's loops work.
 }

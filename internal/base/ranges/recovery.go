@@ -26,7 +26,7 @@ func (r Recovery) FirstSystemReplica() ReplicaID { return ReplicaID(r) << replic
 // SystemRecovery returns the recovery that last rebuilt the system range before it had this replica.
 func (id ReplicaID) SystemRecovery() Recovery { return Recovery(id >> replicaShift) }
 
-// FirstGeneration returns the generation at which the ranges that r rebuilds start: the system range, and until version.Merges all. See Era.
+// FirstGeneration returns the generation at which the ranges that r rebuilds start: the system range, and in a cluster from before 0.3.0 all. See Era.
 func (r Recovery) FirstGeneration() Generation { return Era(r).First() }
 
 // A Bar says which stores a recovery has shut out for ever. It lists the others, because a store

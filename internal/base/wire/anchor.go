@@ -26,7 +26,7 @@ func ReadAnchor(r *codec.Reader) Anchor {
 	return a
 }
 
-// RefuseAnchors returns an error if t has any. Only a node's own transactions may, since that knows of version.Anchors.
+// RefuseAnchors returns an error if t has any. Only a node's own transactions may.
 func (t *Transaction) RefuseAnchors() error {
 	if slices.ContainsFunc(t.Conditions, func(c Condition) bool { return c.Test == HasAnchor }) ||
 		slices.ContainsFunc(t.Steps, func(s Step) bool { return s.Anchor != "" }) {

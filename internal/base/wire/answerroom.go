@@ -4,7 +4,7 @@ package wire
 // only once the home has weighed it. If the Commit has too little room by then, the home refuses it with NeedsRoom, and has locked nothing.
 // The Redis port sets that much aside, and says so in the Delta of its next attempt. The port that takes that attempt does the same.
 
-// NeedsRoom returns that refusal. It is only for a Commit with PastGate, and needs version.Weighing.
+// NeedsRoom returns that refusal. It is only for a Commit with PastGate.
 func NeedsRoom(bytes int64) Response {
 	return Response{Code: Locked, Number: bytes, Detail: "the transaction's long reply has no room"}
 }

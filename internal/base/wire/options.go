@@ -89,7 +89,7 @@ const (
 	// Watch has a Get answer with the Number for the condition Untouched.
 	Watch
 
-	// PastGate says that the sender has heard of version.Transactions, which the receiver may not have yet.
+	// PastGate marks a node's own request. A node of 0.4.0 that has yet to hear its cluster's version would refuse a transaction without it.
 	PastGate
 
 	// Reverse has a Scan go down from its Key through its End, both included. See ScanBack.

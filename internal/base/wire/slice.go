@@ -8,7 +8,7 @@ type Slice struct{ First, Last int64 }
 // EmptySlice has no byte of any value.
 var EmptySlice = Slice{First: 1}
 
-// Get returns the step that reads s of key's value. It needs version.Slices.
+// Get returns the step that reads s of key's value.
 func (s Slice) Get(key []byte) Step {
 	return Step{Op: Get, Key: key, Expected: codec.AppendInt(codec.AppendInt(nil, s.First), s.Last), Options: Options{Flags: Sliced}}
 }

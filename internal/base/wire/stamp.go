@@ -30,9 +30,9 @@ func AskClock(id ranges.RangeID, key []byte) Request {
 // LacksStamp reports whether q is a write that a retry could apply twice. The answer must be NeedsStamp.
 func (q *Request) LacksStamp() bool { return q.Op.Remembered() && q.Stamp == 0 }
 
-// NeedsStamp refuses a write as Forgotten. A client of 0.2.0 that has found its cluster too old for stamps then reads the clock again.
+// NeedsStamp refuses a write as Forgotten.
 func NeedsStamp() Response {
-	return Response{Code: Forgotten, Detail: "the write has no stamp: rebuild the program with a Go client of release 0.2.0 or later"}
+	return Response{Code: Forgotten, Detail: "the write has no stamp"}
 }
 
 // A Stamper is what a client knows of one range's clock, and gives writes their Request.Stamp.

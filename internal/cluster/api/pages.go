@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"slices"
 )
 
 // pageRanges take a node about 5 MB, and a third of a second.
@@ -26,20 +25,13 @@ func InPages(q RangeQuery, ask func(RangeQuery) ([]Range, error)) ([]Range, erro
 			return all, err
 		}
 		if list[0].endsBy(page.From) {
-			return inOnePage(q, ask)
+			return nil, Errorf(Refused, "the node does not list ranges by pages: it runs a version older than 0.3.0")
 		}
 		all, page.From = append(all, list...), &list[len(list)-1].End
 		if len(list) < page.Limit || *page.From == "" || len(all) == q.Limit {
 			return all, nil
 		}
 	}
-}
-
-// inOnePage is InPages for a node or a planner of version 0.2.0, which ignores From.
-func inOnePage(q RangeQuery, ask func(RangeQuery) ([]Range, error)) ([]Range, error) {
-	all, err := ask(RangeQuery{Unavailable: q.Unavailable})
-	all = slices.DeleteFunc(all, func(r Range) bool { return r.endsBy(q.From) })
-	return all[:min(len(all), cmp.Or(q.Limit, len(all)))], err
 }
 
 func (r Range) endsBy(key *Key) bool { return key != nil && r.End != "" && r.End <= *key }

@@ -179,7 +179,7 @@ type Node struct {
 	IO      IO     `json:"io,omitzero"`
 }
 
-// SmallDisk reports whether n has a smaller share than others for lack of room. A planner of version 0.2.0 gives no RoomWeight.
+// SmallDisk reports whether n has a smaller share than others for lack of room.
 func (n Node) SmallDisk() bool { return !n.Full && !n.Slow && n.RoomWeight > 0 && n.RoomWeight < 1 }
 
 // IO counts what a node has asked of its disk. Only differences between two readings

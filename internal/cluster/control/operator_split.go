@@ -9,7 +9,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/report"
@@ -83,7 +82,7 @@ func (o *Operator) Split(ctx context.Context, given []api.Key) (api.SplitResult,
 		}
 	}
 	err := s.splitAll(ctx, keys)
-	if err == nil && o.agent.ClusterVersion() >= version.CountedKeeps {
+	if err == nil {
 		err = s.keepAll(ctx, all)
 	}
 	return s.result(keys), err

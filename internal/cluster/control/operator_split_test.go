@@ -29,10 +29,11 @@ func TestASplitThatWasNotAcknowledgedIsCounted(t *testing.T) {
 	rpc.Handle(a.rpc, callSplit, func(context.Context, []rangeSplit) (splitOutcome, error) {
 		parts, err := whole.Split([]string{"m", "t"}, whole.ID+1)
 		for _, part := range parts {
-			a.rangeMap.Merge(ranges.Route{Desc: part})
+			a.rangeMap.Merge(ranges.Route{Desc: part, Leader: 1, Term: 2})
 		}
 		return splitOutcome{lastFailure: replica.ErrNotLeader.Error()}, err
 	})
+	rpc.Handle(a.rpc, callKeep, func(context.Context, []boundary) ([]api.Key, error) { return []api.Key{"m", "t"}, nil })
 	if result, err := NewOperator(a).Split(t.Context(), []api.Key{"m", "t"}); err != nil || result.Created != 2 {
 		t.Errorf("created %d: %v", result.Created, err)
 	}

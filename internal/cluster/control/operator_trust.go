@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
@@ -31,8 +30,6 @@ func (o *Operator) Trust(ctx context.Context, req api.TrustRequest) (api.Trusted
 		return trusted, nil
 	case api.CodeOf(err) == api.Unavailable && a.runs(ctx, m.ID):
 		return trusted, api.Errorf(api.Unavailable, "%v cannot be trusted yet; if that lasts, its log says why: %v", m.ID, err)
-	case m.Version < version.V0_3 && api.CodeOf(err) != api.Unavailable:
-		return trusted, api.Errorf(api.Refused, "%v runs %v; upgrade it, or create the file trust-copy in its directory", m.ID, m.Version)
 	}
 	return trusted, api.Errorf(api.Refused, "%v must be running to be trusted; start it, and try again: %v", m.ID, err)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -211,9 +210,6 @@ func (o *Operator) PauseMoves(ctx context.Context, paused bool) error {
 
 // Drain implements api.Cluster.
 func (o *Operator) Drain(ctx context.Context, d api.DrainRequest) error {
-	if len(d.With) > 0 && o.agent.ClusterVersion() < version.DrainSets { // An older planner would ignore the others.
-		return api.Errorf(api.Refused, "several nodes can be drained as one only after `drover upgrade finish`: drain them in turn")
-	}
 	_, err := onPlanner(ctx, o.agent, callDrain, d)
 	return err
 }

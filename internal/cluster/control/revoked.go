@@ -18,8 +18,8 @@ func (a *Agent) listRevoked(context.Context, rpc.None) ([]certs.Revoked, error) 
 }
 
 // learnRevoked comes before a join. The members may remember lists that this node was never given, such as a former authority's.
-func (a *Agent) learnRevoked(ctx context.Context, addr string, runs version.Version) error {
-	if a.cfg.Keys == nil || runs < version.V0_4 {
+func (a *Agent) learnRevoked(ctx context.Context, addr string) error {
+	if a.cfg.Keys == nil {
 		return nil
 	}
 	revoked, err := rpc.Call(ctx, a.rpc, rpc.Peer{Addr: addr}, callRevoked, rpc.None{}, joinTimeout)
@@ -29,7 +29,7 @@ func (a *Agent) learnRevoked(ctx context.Context, addr string, runs version.Vers
 	return a.cfg.Keys.Learn(revoked)
 }
 
-// learnRevokedAmidUpgrade follows a join. Older members remember nothing, and each of the others only what it has read since its upgrade.
+// learnRevokedAmidUpgrade follows a join. In a cluster that comes from before 0.4.0, each member remembers only what it has read since its upgrade.
 // One that cannot be asked does not keep the node out.
 func (a *Agent) learnRevokedAmidUpgrade(ctx context.Context, list *membership.List) {
 	if a.cfg.Keys == nil || list.ClusterVersion >= version.V0_4 {
@@ -41,7 +41,7 @@ func (a *Agent) learnRevokedAmidUpgrade(ctx context.Context, list *membership.Li
 			continue
 		}
 		calls.Go(func() {
-			if err := a.learnRevoked(ctx, addr, hello.Version); err != nil {
+			if err := a.learnRevoked(ctx, addr); err != nil {
 				a.cfg.Log.Warn("a member may know revocations that this node lacks", "member", hello.Node, "reason", err)
 			}
 		})

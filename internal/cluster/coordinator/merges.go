@@ -9,7 +9,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/placement"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/kv/replica/merge"
@@ -102,11 +101,11 @@ func (c *Coordinator) forgetMergedRanges(now clock.Time) {
 func (c *Coordinator) planMerges(now clock.Time) (ops []placement.Operation) {
 	m, planner := &c.merges, (*placement.Merges)(c.planner)
 	room := planner.Room(mergesPerPlan)
-	if room <= 0 || now < m.after || c.memberList.ClusterVersion < version.Merges {
+	if room <= 0 || now < m.after {
 		return nil
 	}
 	settings := c.memberList.Settings()
-	if !settings.Merge || clock.Today() < c.memberList.KeptUntil {
+	if !settings.Merge || !c.memberList.RecordsKeeps() || clock.Today() < c.memberList.KeptUntil {
 		return nil
 	}
 	busy, most := m.bytesUnderWay(now), merge.MaxWeight(settings.RangeBytes)

@@ -30,7 +30,7 @@ func (c *Coordinator) Raise(ctx context.Context, req RaiseRequest) error {
 				return api.Errorf(api.Refused, "the upgrade is not finished, because %v has just joined: see that it runs %v, and finish again", m.ID, req.Version)
 			}
 		}
-		if r.ClusterVersion < version.Merges {
+		if !r.RecordsKeeps() {
 			r.KeptUntil = clock.Today().Add(split.KeepRequested)
 		}
 		r.ClusterVersion = req.Version

@@ -48,7 +48,7 @@ type Member struct {
 	Token Token         `json:"token"`
 	Contact
 
-	// IPs stand in for the name in Addr while no name server answers. A planner of 0.2.0 drops them, so each node has its own entered after the upgrade.
+	// IPs stand in for the name in Addr while no name server answers. A list of 0.2.0 has none, so each node sees that its own are entered.
 	IPs IPs `json:"ips,omitempty"`
 
 	// Dead says that its replicas are to be replaced: it was silent for too
@@ -58,7 +58,6 @@ type Member struct {
 	// Displaced is Dead because another store has its address.
 	Displaced bool `json:"displaced,omitempty"`
 	// Successor says that it joined, empty, at an address where another store was listed, and is still there.
-	// A planner of 0.2.0 drops it, and the store is then an ordinary one.
 	Successor bool `json:"successor,omitempty"`
 	// Retired is Dead for good, because its disk cannot be trusted or a recovery has barred it.
 	Retired  bool `json:"retired,omitempty"`
@@ -290,3 +289,6 @@ func (r *List) Relay(id ranges.NodeID) ranges.NodeID {
 	}
 	return 0
 }
+
+// RecordsKeeps reports whether each range, or else KeptUntil, says how long its boundary must last. No ranges merge before that.
+func (r *List) RecordsKeeps() bool { return r.ClusterVersion >= version.V0_3 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/bytesize"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
@@ -238,8 +237,6 @@ func (r *List) checkReplicas(value string) error {
 	}
 	switch {
 	case wanted <= r.Settings().Replicas:
-	case r.ClusterVersion < version.FiveReplicas:
-		return api.Errorf(api.Refused, "%d replicas need the upgrade to be finished: run `drover upgrade finish`", wanted)
 	case staying < wanted:
 		return api.Errorf(api.Refused, "%d replicas need as many nodes, and only %d are neither dead nor draining: add nodes first", wanted, staying)
 	}

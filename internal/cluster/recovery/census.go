@@ -103,9 +103,9 @@ func askNode(ctx context.Context, env Env, addr string, cluster wire.ClusterID) 
 	}
 	r, err := methodCensus.call(ctx, env, addr, true)
 	switch {
-	case api.CodeOf(err) == api.NotFound && hello.Cluster == cluster:
+	case hello.Cluster == cluster && (api.CodeOf(err) == api.NotFound || hello.Version != 0 && hello.Version < version.Previous): // No handshake keeps it from this lane.
 		return nil, api.Errorf(api.Refused, "%s runs a version older than %v, which cannot take part: restart it with this one, "+
-			"or if it is to be given up, stop it for good", addr, version.V0_2)
+			"or if it is to be given up, stop it for good", addr, version.Previous)
 	case err == nil && r.Members == nil && hello.Cluster == cluster:
 		return nil, errNoList(addr)
 	case api.CodeOf(err) == api.NotFound, err == nil && (r.Members == nil || r.Members.Cluster != cluster):

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -283,6 +284,29 @@ func TestTheNetworkIsNotBlamedForANodeThatJoinsDuringTheCensus(t *testing.T) {
 		env := lateNeighbour{joiningNeighbour{loneNode{t: t, info: info}}, new(bool), cutOff}
 		if _, err := takeCensus(t.Context(), env, "a", api.RecoverRequest{}); api.CodeOf(err) != want {
 			t.Errorf("cut off: %v. The census ends in %v", cutOff, err)
+		}
+	}
+}
+
+// An oldNode is a loneNode that runs some version.
+type oldNode struct {
+	loneNode
+	runs version.Version
+}
+
+func (n oldNode) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {
+	hello, err := n.loneNode.Hello(ctx, addr)
+	hello.Version = n.runs
+	return hello, err
+}
+
+// A node of 0.3.0 would drop the transactions in the logs that it replays.
+func TestOnlyANodeOfTheLastReleaseOrLaterTakesPart(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	node := loneNode{t: t, info: nodeInfo{Self: self, Members: membership.Alone(7, self)}}
+	for runs, refused := range map[version.Version]bool{version.V0_3: true, version.Previous: false, version.Binary: false} {
+		if info, err := askNode(t.Context(), oldNode{node, runs}, "a", 7); (api.CodeOf(err) == api.Refused) != refused || (info == nil) != refused {
+			t.Errorf("a node of %v: %v", runs, err)
 		}
 	}
 }

@@ -34,7 +34,7 @@ type job struct {
 
 	Gate wire.Gate `json:",omitempty"` // That of the newest member list. A copy may have missed the start of a restore, or its end.
 
-	Era        ranges.Era            // Of the rebuilt user ranges. It is zero until version.Merges.
+	Era        ranges.Era            // Of the rebuilt user ranges. It is zero in a cluster whose ranges have never been able to merge.
 	Neighbours map[string]ranges.Era // Those of the working ranges that begin where dead keys end, by that key.
 }
 

@@ -70,9 +70,6 @@ func (r *run) noteUnsure(ctx context.Context, s *diagnosis, nodes []nodeInfo) er
 	keys := make([][]string, len(nodes))
 	err := r.eachHolder(s, nodes, func(c *plan.Copy) bool { return len(c.Unreadable) > 0 }, func(i int, j job, _ []*plan.Stretch) (err error) {
 		keys[i], err = methodUnsure.call(ctx, r.env, nodes[i].Self.Addr, j)
-		if api.CodeOf(err) == api.NotFound { // It runs 0.3.0.
-			return nil
-		}
 		return err
 	})
 	for some := range slices.Chunk(slices.Concat(keys...), keysPerNote) {

@@ -24,7 +24,7 @@ const (
 	kindChecksum
 	kindMoveStep
 	kindDecidedWrites // Conditional writes, of which some or all are decided.
-	kindBaseline      // It needs version.Baselines.
+	kindBaseline
 )
 
 // The commands of expiry.
@@ -39,14 +39,14 @@ const (
 	kindBulkWrites              // One has more than MostWholeValues.
 )
 
-// The commands that need version.Merges.
+// The commands of merges.
 const (
 	kindFreeze uint8 = iota + 48
 	kindRenew
 	kindMerge
 	kindEnd
 	kindKeptSplit
-	kindKeep // It needs version.CountedKeeps.
+	kindKeep
 )
 
 func isWrites(kind uint8) bool {
@@ -70,7 +70,7 @@ type Writes struct {
 // Timing is what a batch says of the range's clock and its sessions.
 type Timing struct {
 	// The clock advances by Elapsed, or else to Reading, in whole milliseconds. A replica can make sense of a reading
-	// before it has applied the entries before it. That is encoded as a negative Elapsed, and needs version.Receipts.
+	// before it has applied the entries before it. That is encoded as a negative Elapsed.
 	Elapsed, Reading time.Duration
 
 	Retention time.Duration // For which idle sessions must be kept, in whole seconds. Zero keeps all.

@@ -30,8 +30,8 @@ type Edges struct {
 // A Keep says that a range is not yet to merge with its left neighbour. Nothing rests on it but that. As a command, it replaces the range's.
 // At most one of its fields is set.
 type Keep struct {
-	For   time.Duration // What its leaders have yet to count down, in whole milliseconds. It needs version.CountedKeeps.
-	Until clock.Date    // As 0.3.0 has it.
+	For   time.Duration // What its leaders have yet to count down, in whole milliseconds.
+	Until clock.Date    // As 0.3.0 has stored it.
 }
 
 // append encodes For as a negative date.

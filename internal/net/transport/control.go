@@ -11,9 +11,10 @@ import (
 )
 
 // multiplexed reports whether a connection of the control lane speaks HTTP/2, given who dialed it and the other end's program.
+// That may be of any version, since this lane is how two nodes learn that they cannot run together.
 // Both ends of such a one always read. So they can leave it to TCP to tell a broken network from a node that is slow.
 func multiplexed(from ranges.NodeID, other wire.Versions) bool {
-	return from != 0 && other.Binary >= version.ControlStreams
+	return from != 0 && other.Binary >= version.V0_3
 }
 
 type multiplexedConn struct{ net.Conn }

@@ -11,7 +11,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/kv/store"
@@ -79,10 +78,8 @@ func (h *storeHost) Trust() (api.Trusted, error) {
 	if !result.Doubted {
 		return result, nil
 	}
-	if h.control.ClusterVersion() >= version.TrustedHistories {
-		if err := h.learnTrusted(identity.Trusted{h.id.Node: {h.id.History.Recent()}}); err != nil {
-			return result, err
-		}
+	if err := h.learnTrusted(identity.Trusted{h.id.Node: {h.id.History.Recent()}}); err != nil {
+		return result, err
 	}
 	voters, answered := ask(h, health.Limit, func(s *store.Store) []store.DoubtedVoter {
 		defer s.Trust()

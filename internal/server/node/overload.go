@@ -40,7 +40,7 @@ func newOverload(registry prometheus.Registerer) *overload {
 
 func (o *overload) note(why wire.Shortage, now time.Duration) {
 	o.refused.WithLabelValues(cmp.Or(wire.ShortageLabels[why], "other")).Inc()
-	if why != "" { // A node of version 0.2.0 gives none for a request that was forwarded to it.
+	if why != "" {
 		o.latest.Store(&refusal{why, now})
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/server/program"
@@ -27,8 +26,6 @@ func (n programNode) Submit(req *wire.Request, done func(wire.Response)) {
 	n.store.Submit(req, done)
 	n.loop.wake()
 }
-
-func (n programNode) ClusterVersion() version.Version { return n.control.ClusterVersion() }
 
 func (n programNode) Agreed(own clock.Time) clock.Time { return n.anyLoop.Agreed(own) }
 

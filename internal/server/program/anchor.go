@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -106,7 +105,7 @@ func (k *Keys) Rename(from, to []byte) error {
 		return err
 	}
 	old := *k.used[string(from)]
-	if !old.newTTL && old.TTL != 0 && k.runner.node.ClusterVersion() >= version.Anchors { // A new one has yet to begin.
+	if !old.newTTL && old.TTL != 0 { // A new one has yet to begin.
 		seen := k.view[string(from)].anchor
 		if seen != "" { // A new time to live may happen to give the same deadline.
 			k.conditions = append(k.conditions, wire.Condition{Test: wire.HasAnchor, Key: from, Value: []byte(seen)})

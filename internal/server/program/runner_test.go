@@ -9,7 +9,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -29,7 +28,6 @@ func (slowNode) Submit(_ *wire.Request, done func(wire.Response)) {
 }
 
 func (slowNode) Agreed(own clock.Time) clock.Time { return own }
-func (slowNode) ClusterVersion() version.Version  { return version.Binary }
 
 func (slowNode) SpanOf(key []byte) ranges.Span {
 	return ranges.Span{Start: string(key), End: string(key) + "\x00"}

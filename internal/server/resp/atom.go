@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/codec"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/routing/together"
@@ -31,10 +30,10 @@ type atom struct {
 }
 
 // newAtom returns the command that takes the steps of all members together, if the conditions hold.
-func newAtom(cluster version.Version, conditions []wire.Condition, members ...*command) *command {
+func newAtom(conditions []wire.Condition, members ...*command) *command {
 	t := wire.Transaction{Conditions: conditions, Steps: stepsOf(members), Lenient: true}
 	commits := t.Changes() || len(conditions) > 0 || slices.ContainsFunc(t.Steps, func(s wire.Step) bool { return s.Options.Has(wire.ReturnTTL) })
-	if commits && cluster >= version.Slices && slices.ContainsFunc(members, (*command).needsOnlyASlice) {
+	if commits && slices.ContainsFunc(members, (*command).needsOnlyASlice) {
 		for _, m := range members {
 			m.sliced = m.needsOnlyASlice()
 		}

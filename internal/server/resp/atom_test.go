@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -17,7 +16,7 @@ func TestALargeAtomLetsGoOfItsArguments(t *testing.T) {
 		args = append(args, []byte(key(i)))
 	}
 	watched := []wire.Condition{{Test: wire.Untouched, Key: args[299]}}
-	c := newAtom(version.Binary, watched, newCommand(wire.DeleteIfPresent, okCount, args[:298], 1), newCommand(wire.Get, oneValue, args[298:299], 1))
+	c := newAtom(watched, newCommand(wire.DeleteIfPresent, okCount, args[:298], 1), newCommand(wire.Get, oneValue, args[298:299], 1))
 	for _, arg := range args {
 		clear(arg)
 	}

@@ -220,21 +220,6 @@ const djangoScript = `
                 else return false end
                 `
 
-// If this is refused, django-redis falls back on GET and SET, which lose concurrent increments.
-func TestTheIncrementOfDjangoRedisIsServedDuringAnUpgrade(t *testing.T) {
-	const unchecked = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n  "
-	c := open(t, notUpgraded).dial()
-	c.script("SET hits 1 => OK")
-	c.sendRaw(encode("EVAL", djangoScript, "1", "hits", "1"))
-	if reply := c.reply(); reply != "2" {
-		t.Errorf("its script got %s", reply)
-	}
-	c.sendRaw(encode("EVAL", djangoScript, "1", "new", "1") + encode("EVAL", unchecked, "1", "new", "-5") +
-		encode("EVAL", djangoScript, "1", "hits", "0.5") + encode("EVAL", djangoScript, "2", "hits", "1") + encode("EVAL", unchecked+"+1", "1", "hits", "1"))
-	c.expect("nil", "-5", "-ERR", "-ERR", "-ERR")
-	c.script("GET hits => '2'")
-}
-
 // It would fall back after TRYAGAIN and UNKNOWN too.
 func TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError(t *testing.T) {
 	for want, change := range map[string]func(*frontend){
@@ -306,9 +291,9 @@ func TestOnlyDjangoRedisGetsUnusualErrors(t *testing.T) {
 }
 
 func TestAFeatureThatIsLeftOutIsNamed(t *testing.T) {
-	c := open(t, notUpgraded).dial()
+	c := open(t, nil).dial()
 	for line, want := range map[string]string{
-		"FCALL abc 0": "-ERR unknown command 'fcall': Drover has no functions", "HSET a b c": "no hashes", "WATCH a": "drover upgrade finish",
+		"FCALL abc 0": "-ERR unknown command 'fcall': Drover has no functions", "HSET a b c": "no hashes",
 		"NOSUCH": "-ERR unknown command 'nosuch'\r\n", "CLUSTER SLOTS": "cluster",
 	} {
 		c.send(line)

@@ -12,7 +12,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -153,9 +152,9 @@ func (b *creditless) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
 }
 
 // dialCreditless connects to a frontend whose Backend has no credit for "late" until giveCredit.
-func dialCreditless(t *testing.T, cluster version.Version) (c *client, backend *creditless, giveCredit func()) {
+func dialCreditless(t *testing.T) (c *client, backend *creditless, giveCredit func()) {
 	backend = &creditless{counting: counting{fake: newFake()}, credit: make(chan struct{})}
-	d := open(t, func(d *frontend) { d.Backend, d.budget, d.fake.version = backend, time.Hour, cluster })
+	d := open(t, func(d *frontend) { d.Backend, d.budget = backend, time.Hour })
 	giveCredit = sync.OnceFunc(func() { close(backend.credit) })
 	t.Cleanup(giveCredit)
 	return d.dial(), backend, giveCredit
@@ -163,18 +162,16 @@ func dialCreditless(t *testing.T, cluster version.Version) (c *client, backend *
 
 func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.T) {
 	// An atomic MSET is sent under its first key.
-	for cluster, mset := range map[version.Version]string{version.V0_2: "MSET y 2 late 3", version.Binary: "MSET late 3 y 2"} {
-		c, _, giveCredit := dialCreditless(t, cluster)
-		c.send("SET z 1", mset, "GET late")
-		c.expect("OK")
-		giveCredit()
-		c.expect("OK", "'3'")
-	}
+	c, _, giveCredit := dialCreditless(t)
+	c.send("SET z 1", "MSET late 3 y 2", "GET late")
+	c.expect("OK")
+	giveCredit()
+	c.expect("OK", "'3'")
 }
 
 func TestWhileACommandWaitsForCreditEarlierOnesAreAnsweredAndNoMoreAreRead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, backend, giveCredit := dialCreditless(t, version.Binary)
+		c, backend, giveCredit := dialCreditless(t)
 		c.send("SET z 1", "SET late 2", "GET z")
 		c.expect("OK")
 		time.Sleep(moment)

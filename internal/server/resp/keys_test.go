@@ -58,26 +58,6 @@ func TestCommandsThatWereNotSentAfterAnUnknownWriteAreRefused(t *testing.T) {
 		GET go => nil`)
 }
 
-// The client would send a refused DEL again, and so delete what the SET behind it wrote.
-func TestADeleteIsNotCalledRefusedOnceACommandHasPassedIt(t *testing.T) {
-	passed := make(chan struct{})
-	c := open(t, func(d *frontend) {
-		notUpgraded(d)
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			if string(req.Key) == "down" {
-				<-passed
-				return router.ErrNotApplied
-			} else if string(req.Value) == "new" {
-				close(passed)
-			}
-			return nil
-		}
-	}).dial()
-	c.script(`
-		DEL missing down => -UNKNOWN
-		SET missing new => OK`)
-}
-
 func TestAPipelineOnFewKeysActsAsIfRunInOrder(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		rng := rand.New(rand.NewPCG(3, 4))

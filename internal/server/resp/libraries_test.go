@@ -99,25 +99,6 @@ func TestAWriteThatLosesItsReplyAppliesOnceForEachSending(t *testing.T) {
 	}
 }
 
-func TestGoRedisGetsTheReasonForATransactionAndKeepsItsConnection(t *testing.T) {
-	ctx, db := t.Context(), redis.NewClient(&redis.Options{Addr: open(t, notUpgraded).addr, ReadTimeout: time.Minute})
-	defer db.Close()
-	conn := db.Conn()
-	defer conn.Close()
-	conn.Set(ctx, "a", "kept", 0)
-	for _, depth := range []int{1, 5000} {
-		_, err := conn.TxPipelined(ctx, func(p redis.Pipeliner) error {
-			for range depth {
-				p.Set(ctx, "a", "queued", 0)
-			}
-			return nil
-		})
-		if got := conn.Get(ctx, "a"); !redis.HasErrorPrefix(err, "EXECABORT a transaction or a script needs cluster version") || got.Val() != "kept" {
-			t.Errorf("a transaction of %d ended with %v, and then %v", depth, err, got)
-		}
-	}
-}
-
 // With FullDuplex, go-redis would send a refused command again on another connection, where later ones can pass it.
 func TestGoRedisSendsNoRefusedCommandOfAStreamAgain(t *testing.T) {
 	var tries atomic.Int32

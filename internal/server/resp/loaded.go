@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/routing/router"
@@ -43,7 +42,7 @@ const (
 // storing holds a token while the process stores a script.
 var storing = make(chan struct{}, 1)
 
-// slotOf returns where 0.3.0 keeps a script, until another takes its place.
+// slotOf returns where 0.3.0 has stored a script, unless another took its place.
 func slotOf(name string) []byte {
 	return fmt.Append([]byte(sharedPrefix), crc32.ChecksumIEEE([]byte(name))%1024)
 }
@@ -144,23 +143,7 @@ func putOf(source []byte) wire.Request {
 	return wire.Request{Op: wire.Put, Key: fmt.Appendf(nil, "%s%s/%d", sharedPrefix, script.Name(source), len(source)), Value: source}
 }
 
-func (s shelf) store(name string, source []byte) error {
-	if err := s.storeByName(source); err != nil || s.Cluster.ClusterVersion() >= version.ScriptsByName {
-		return err
-	}
-	occupant, err := s.ask(wire.Request{Op: wire.Get, Key: slotOf(name)}, s.budget)
-	if err != nil || occupant.Code == wire.OK && bytes.Equal(occupant.Value, source) {
-		return err
-	} else if occupant.Code == wire.OK { // If 0.3.0 has loaded it, this is its only copy.
-		if _, err := s.ask(putOf(occupant.Value), s.budget); err != nil {
-			return err
-		}
-	}
-	_, err = s.ask(wire.Request{Op: wire.Put, Key: slotOf(name), Value: source}, s.budget)
-	return err
-}
-
-func (s shelf) storeByName(source []byte) error {
+func (s shelf) store(source []byte) error {
 	put := putOf(source)
 	if r, err := s.ask(wire.Request{Op: wire.Get, Key: put.Key}, s.budget); err != nil || r.Code == wire.OK {
 		return err
@@ -220,8 +203,8 @@ func (s shelf) flush(ctx context.Context) error {
 }
 
 func (c *conn) script(args [][]byte) *command {
-	if why := c.server.unfinishedUpgrade(); why != nil {
-		return refusingFor("ERR", why)
+	if !c.server.joined() {
+		return refusing(errNoCluster)
 	}
 	reply, err := c.replyToScript(args)
 	if _, isRefusal := err.(refusal); isRefusal {
@@ -239,7 +222,7 @@ func (c *conn) replyToScript(args [][]byte) ([]byte, error) {
 	case is(args[0], "LOAD") && len(args) == 2:
 		s, name, err := scripts.load(args[1], c.await)
 		if err == nil && c.access == ReadWrite {
-			err = c.shelf().store(name, s.source)
+			err = c.shelf().store(s.source)
 			if _, isRefusal := err.(refusal); err != nil && !isRefusal {
 				err = c.server.unstored.add(name, s.source)
 			}

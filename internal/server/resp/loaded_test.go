@@ -9,7 +9,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/server/script"
@@ -33,12 +32,11 @@ func TestNoLoadedScriptIsForgottenUntilAllAreFlushed(t *testing.T) {
 	c.script("SCRIPT FLUSH => OK\n" + strings.Join(misses, "\n"))
 }
 
-func TestScriptsAreSharedWithTheLastRelease(t *testing.T) {
+func TestAScriptIsFoundInTheSlotWhereAnOldReleaseLeftIt(t *testing.T) {
 	d := open(t, func(d *frontend) {
-		d.fake.version, d.fake.data[string(slotOf(script.Name("return 'old'")))] = version.V0_3, []byte("return 'old'")
+		d.fake.data[string(slotOf(script.Name("return 'old'")))] = []byte("return 'old'")
 	})
-	d.dial().script("EVALSHA " + script.Name("return 'old'") + " 0 => 'old'\n" + loading("return 2"))
-	d.dial().script(fmt.Sprintf("GET %s => 'return 2'", slotOf(script.Name("return 2")))) // The fake has one map for all ranges.
+	d.dial().script("EVALSHA " + script.Name("return 'old'") + " 0 => 'old'")
 }
 
 func TestALoadBeyondTheLimitIsRefused(t *testing.T) {
@@ -96,13 +94,13 @@ func TestANodeKeepsOnlySoManyScriptsForTheSystemRange(t *testing.T) {
 	d.dial().script("SCRIPT LOAD 'return 2' => -TRYAGAIN")
 }
 
-func TestALoadKeepsTheScriptThatTheLastReleaseHasInItsSlot(t *testing.T) {
+func TestALoadKeepsTheScriptThatAnOldReleaseLeftInItsSlot(t *testing.T) {
 	const old = "return 'old'"
 	slot, rival := string(slotOf(script.Name(old))), "return 0"
 	for i := 0; string(slotOf(script.Name(rival))) != slot; i++ {
 		rival = fmt.Sprint("return ", i)
 	}
-	c := open(t, func(d *frontend) { d.fake.version, d.fake.data[slot] = version.V0_3, []byte(old) }).dial()
+	c := open(t, func(d *frontend) { d.fake.data[slot] = []byte(old) }).dial()
 	c.script(loading(rival))
 	scripts.flush()
 	c.script("EVALSHA " + script.Name(old) + " 0 => 'old'")

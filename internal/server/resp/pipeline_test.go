@@ -14,7 +14,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/quota"
@@ -96,11 +95,7 @@ func fickle(d *frontend) {
 }
 
 func TestErrorsSayWhetherAnythingWasApplied(t *testing.T) {
-	wantErrors(open(t, fickle).dial(), "-TRYAGAIN")
-	wantErrors(open(t, func(d *frontend) { fickle(d); notUpgraded(d) }).dial(), "-UNKNOWN")
-}
-
-func wantErrors(c *client, ofOneKeyRefused string) {
+	c := open(t, fickle).dial()
 	// One at a time, since a failure also ends the commands that are behind it on its key.
 	for line := range strings.Lines(`SET a refused => -TRYAGAIN
 		SET a 1 => OK
@@ -108,8 +103,8 @@ func wantErrors(c *client, ofOneKeyRefused string) {
 		MGET a down => -TRYAGAIN
 		RANGE down e => -TRYAGAIN
 		DEL missing down => -TRYAGAIN
-		MSET b 1 c refused => ` + ofOneKeyRefused + `
-		DEL a down => ` + ofOneKeyRefused + `
+		MSET b 1 c refused => -TRYAGAIN
+		DEL a down => -TRYAGAIN
 		SET e lost => -UNKNOWN`) {
 		c.script(line)
 	}
@@ -127,33 +122,6 @@ func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
 		RANGE b c => []`)
 	time.Sleep(2 * moment)
 	c.script("SET a 2 => OK")
-}
-
-func TestNothingTakesThePlaceOfAFailedPartWhileTheRestOfItsWriteIsAtWork(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		refused, proceed := make(chan bool), make(chan bool)
-		d := open(t, func(d *frontend) {
-			notUpgraded(d)
-			d.fake.before = func(req wire.Request, _ time.Duration) error {
-				switch string(req.Value) {
-				case "refused":
-					defer close(refused)
-					return router.ErrNotApplied
-				case "slow":
-					<-proceed
-				case "go":
-					close(proceed)
-				}
-				return nil
-			}
-		})
-		c := d.dial()
-		c.send("MSET a refused b slow")
-		<-refused
-		time.Sleep(moment)
-		c.send("SET a 1", "SET c go")
-		c.expect("-UNKNOWN", "-TRYAGAIN", "OK")
-	})
 }
 
 func TestAfterUnknownCommandsStillInTheSocketAreRefused(t *testing.T) {
@@ -295,37 +263,23 @@ func TestSilentConnectionsDoNotEvictAClient(t *testing.T) {
 }
 
 func TestAReadThatHasFailedAsksForNoMoreValues(t *testing.T) {
-	for _, cluster := range []version.Version{version.V0_2, version.Binary} {
-		backend := &counting{fake: newFake()}
-		backend.data["big"] = make([]byte, wire.MaxValueBytes)
-		c := open(t, func(d *frontend) { d.Backend, d.Quota, d.fake.version = backend, withBytes(4<<20), cluster }).dial()
-		c.script("MGET" + strings.Repeat(" big", 30) + " => -TRYAGAIN")
-		if n := backend.pushed.Load(); n > 5 || n == 0 {
-			t.Errorf("at %v, %d values were read, though four fit", cluster, n)
-		}
+	backend := &counting{fake: newFake()}
+	backend.data["big"] = make([]byte, wire.MaxValueBytes)
+	c := open(t, func(d *frontend) { d.Backend, d.Quota = backend, withBytes(4<<20) }).dial()
+	c.script("MGET" + strings.Repeat(" big", 30) + " => -TRYAGAIN")
+	if n := backend.pushed.Load(); n > 5 || n == 0 {
+		t.Errorf("%d values were read, though four fit", n)
 	}
 }
 
-func TestTheRouterIsWarnedOfLargeReadsOnlyWhenMemoryIsShort(t *testing.T) {
-	for budget, want := range map[int64]bool{64 << 20: false, 2 << 20: true} {
-		backend := &counting{fake: newFake()}
-		c := open(t, func(d *frontend) { notUpgraded(d); d.Backend, d.Quota = backend, withBytes(budget) }).dial()
-		c.script("EXISTS a b c d e f g h => 0")
-		if got := backend.expected.Load(); got > 0 != want {
-			t.Errorf("with a budget of %d bytes, the router was to expect %d", budget, got)
-		}
-	}
-}
-
-// A counting Backend counts the commands that are pushed, and the bytes that they expect.
+// A counting Backend counts the commands that are pushed.
 type counting struct {
 	*fake
-	pushed, expected atomic.Int32
+	pushed atomic.Int32
 }
 
 func (c *counting) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
 	c.pushed.Add(1)
-	c.expected.Add(cmd.AnswerBytes)
 	return c.fake.Push(cmd, now)
 }
 

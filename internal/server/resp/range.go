@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -53,11 +52,6 @@ func buildRange(c *conn, args [][]byte) *command {
 		s.reverse, options = true, options[1:]
 	} else if n == 3 && is(options[2], "REV") {
 		s.reverse, options = true, options[:2]
-	}
-	if s.reverse {
-		if why := c.server.lacks(version.ReverseScans, "a scan in reverse"); why != nil {
-			return refusingFor("ERR", why)
-		}
 	}
 	if len(options) > 0 {
 		if len(options) != 2 || !is(options[0], "LIMIT") {

@@ -115,7 +115,6 @@ func (c *conn) discard([][]byte) *command {
 func (c *conn) exec([][]byte) *command {
 	t, watches := c.transaction, c.watches
 	c.endTransaction()
-	why := c.server.unfinishedUpgrade()
 	switch {
 	case t == nil:
 		return refusing("ERR EXEC without MULTI")
@@ -127,10 +126,8 @@ func (c *conn) exec([][]byte) *command {
 		return cmd
 	case c.otherDB:
 		return refusing("EXECABORT " + errOtherDB)
-	case why == errNoCluster:
-		return withoutTransactions(c.commandOf(t, nil), why)
-	case why != nil:
-		return refusingFor("EXECABORT", why)
+	case !c.server.joined():
+		return withoutCluster(c.commandOf(t, nil))
 	}
 	cmd := c.commandOf(t, c.pipe.conditionsOf(watches))
 	cmd.likeConflict = len(watches) > 0 && c.quirk&^c.ruledOut == execOfPhpredis
@@ -161,7 +158,7 @@ func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
 	if slices.ContainsFunc(members, func(m *command) bool { return m.shape == ofProgram }) {
 		return c.newProgram(conditions, t.queued, members, true)
 	}
-	cmd := newAtom(c.server.Cluster.ClusterVersion(), conditions, members...)
+	cmd := newAtom(conditions, members...)
 	if cmd.atom != nil {
 		cmd.atom.isExec = true
 	}
@@ -177,13 +174,13 @@ type watch struct {
 }
 
 func (c *conn) watch(keys [][]byte) *command {
-	switch why := c.server.unfinishedUpgrade(); {
+	switch {
 	case c.transaction != nil:
 		return refusing("ERR WATCH inside MULTI is not allowed")
 	case c.pipe.owesDoubt.Swap(false):
 		return refusing(errEarlierExec)
-	case why != nil:
-		return refusingFor("ERR", why)
+	case !c.server.joined():
+		return refusing(errNoCluster)
 	}
 	if len(c.watches)+len(keys) > maxWatched {
 		keys = c.dropRepeats(keys)

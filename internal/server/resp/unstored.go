@@ -87,7 +87,7 @@ func (u *unstored) storeOne(to shelf) (found bool, _ error) {
 	name, source, found := u.pick()
 	if !found {
 		return false, nil
-	} else if err := to.store(name, source); err != nil && err != errManyScripts {
+	} else if err := to.store(source); err != nil && err != errManyScripts {
 		return true, err
 	}
 	u.remove(name)

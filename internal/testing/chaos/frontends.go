@@ -134,7 +134,7 @@ func (d redisFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 
 func (redisFrontend) outcome(err error) (lincheck.Outcome, bool) {
 	if reply, ok := errors.AsType[redis.Error](err); ok {
-		if strings.HasPrefix(reply.Error(), "TRYAGAIN") { // 0.2.0 has no colon.
+		if strings.HasPrefix(reply.Error(), "TRYAGAIN") {
 			return lincheck.NotApplied, true
 		}
 		return lincheck.Unknown, strings.HasPrefix(reply.Error(), "UNKNOWN ")

@@ -457,22 +457,22 @@ func TestBackupDuringAnUpgrade(t *testing.T) {
 	u.contents().mustEqual(t, dataset{"k": "v"})
 }
 
-func TestBackupOfAClusterThatHasNeitherInstantsNorGates(t *testing.T) {
+func TestBackupAndRestoreInAClusterThatIsStillAtAnOldVersion(t *testing.T) {
 	needsCores(t, 2)
 	founder := localtest.BinaryAt(t, release.Of(version.V0_2))
 	u := upgrade{start(t, localcluster.Options{Nodes: 1, Binary: founder}), founder, localtest.Binary(t)}
-	u.run("put", "k", "v")
 	n, dir := u.Node(0), "file://"+t.TempDir()
+	_, err := n.Run(testContext(t), "put", "k", "v")
+	check(t, err)
 	check(t, n.Stop(testContext(t)))
 	n.Binary = u.current
 	u.startNodes(n)
-	if out, err := n.Run(testContext(t), "backup", "--to", dir); err != nil || !strings.Contains(out, "not one instant") {
+	if out, err := n.Run(testContext(t), "backup", "--to", dir); err != nil || strings.Contains(out, "not one instant") {
 		t.Errorf("the backup says %q, and ends with %v", out, err)
 	}
 	u.run("del", "k")
-	if out, err := n.Run(testContext(t), "restore", "--from", dir); err == nil || !strings.Contains(err.Error(), "a restore needs cluster version") || !strings.Contains(err.Error(), "upgrade finish") {
-		t.Errorf("the restore says %q, and ends with %v", out, err)
-	}
+	u.run("restore", "--from", dir)
+	u.contents().mustEqual(t, dataset{"k": "v"})
 }
 
 // Without a lease, a backup's scans pass through the store.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -100,26 +99,6 @@ func TestAnUpgradeCanFollowTheFinishOfTheLastAtOnce(t *testing.T) {
 	increment(2)
 }
 
-func TestAClientOfTheFirstVersionIsToldWhatToDo(t *testing.T) {
-	needsCores(t, 2)
-	n := start(t, localcluster.Options{Nodes: 1}).Node(0)
-	n.Binary = localtest.BinaryAt(t, release.Of(version.V0_1))
-	if _, err := n.Run(testContext(t), "put", "k", "v"); err == nil || !strings.Contains(err.Error(), "rebuild the program with a Go client of 0.2.0 or later") {
-		t.Errorf("its write ended with %v", err)
-	}
-}
-
-func TestAWriteWithoutAStampIsRefused(t *testing.T) {
-	needsCores(t, 2)
-	c := start(t, localcluster.Options{Nodes: 1})
-	n := c.Node(0)
-	n.Binary = localtest.BinaryAt(t, earlyBuild)
-	if _, err := n.Run(testContext(t), "put", "k", "v"); err == nil || !strings.Contains(err.Error(), "a Go client of release 0.2.0 or later") {
-		t.Errorf("its write ended with %v", err)
-	}
-	c.contents().mustEqual(t, dataset{})
-}
-
 func logHas(n *localcluster.Node, text string) error {
 	log, err := os.ReadFile(n.LogFile)
 	if !strings.Contains(string(log), text) {
@@ -128,17 +107,39 @@ func logHas(n *localcluster.Node, text string) error {
 	return nil
 }
 
-func TestALargeTransactionIsRefusedForNodesThatHaveNone(t *testing.T) {
+func TestAClientThatIsTooOldIsToldWhatToDo(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1})
+	n := c.Node(0)
+	for _, old := range []release.Source{release.Of(version.V0_1), earlyBuild, release.Of(version.V0_2)} {
+		n.Binary = localtest.BinaryAt(t, old)
+		if _, err := n.Run(testContext(t), "put", "k", "v"); err == nil || !strings.Contains(err.Error(), "rebuild the program with a Go client of 0.3.0 or later") {
+			t.Errorf("the write of %v ended with %v", old, err)
+		}
+	}
+	c.contents().mustEqual(t, dataset{})
+}
+
+func TestTheOldestClientIsServed(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1})
+	n := c.Node(0)
+	n.Binary = localtest.BinaryAt(t, release.Of(version.OldestClient))
+	_, err := n.Run(testContext(t), "put", "k", "v")
+	check(t, err)
+	if out, err := n.Run(testContext(t), "get", "k"); err != nil || strings.TrimSpace(out) != "v" {
+		t.Errorf("it reads %q: %v", out, err)
+	}
+}
+
+func TestTheClientRefusesANodeThatIsTooOld(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{Nodes: 1, Binary: localtest.BinaryAt(t, release.Of(version.V0_2))})
 	db, err := client.Dial(testContext(t), []string{c.Node(0).Listen})
-	check(t, err)
-	defer db.Close()
-	large := client.If()
-	for i := range 5 {
-		large = large.Then(client.Put([]byte(key(i)), make([]byte, 1<<20)))
+	if err == nil {
+		db.Close()
 	}
-	if _, err := db.Commit(testContext(t), large); !errors.Is(err, client.ErrUnsupported) {
-		t.Error(err)
+	if err == nil || !strings.Contains(err.Error(), "upgrade the cluster first") {
+		t.Errorf("the dial ended with %v", err)
 	}
 }

@@ -101,8 +101,9 @@ func TestKeysAgeInABackup(t *testing.T) {
 func TestKeysAgeInABackupWithoutDates(t *testing.T) {
 	needsCores(t, 2)
 	u := start(t, localcluster.Options{Nodes: 1, Binary: localtest.BinaryAt(t, release.Of(version.V0_2))})
-	db, ctx, sent := u.dial(u.Nodes()...), testContext(t), time.Now()
-	check(t, db.PutWithTTL(ctx, []byte("hour"), []byte("v"), time.Hour))
+	ctx, sent := testContext(t), time.Now()
+	_, err := u.Node(0).Run(ctx, "put", "hour", "v", "--ttl", "1h")
+	check(t, err)
 	url := "file://" + t.TempDir()
 	if out, err := u.Node(0).Run(ctx, "backup", "--to", url); err != nil {
 		t.Fatal(out, err)

@@ -105,6 +105,8 @@ func TestStoredClustersOpenWhole(t *testing.T) {
 					t.Fatalf("the status is %+v", status)
 				}
 			}
+			c.run("put", "early", "v", "--ttl", "1h")
+			c.run("del", "early")
 			c.prints("now at version "+version.Binary.String(), "upgrade", "finish")
 			c.Kill()
 			c.startNodes(c.Nodes()...)

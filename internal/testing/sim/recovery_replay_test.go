@@ -10,9 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/recovery"
 	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
@@ -122,27 +120,6 @@ func drawReplayed(d dice, keys []string) string {
 		fmt.Sprintf("commit %s+ %s+ %s?%d", a, b, c, value),
 		fmt.Sprintf("commit %s+ %s?", a, b),
 	) + oneOf(d, "", " quietly &")
-}
-
-// asOld makes every survivor pass for one of 0.3.0.
-type asOld struct{ survivor }
-
-func (s asOld) Self() membership.Member {
-	self := s.survivor.Self()
-	self.Version = version.V0_3
-	return self
-}
-
-func TestANodeOfTheLastReleaseReplaysNoTransaction(t *testing.T) {
-	for write, want := range map[string]string{"put a: 1": "context canceled", "commit a:>1 b:>1": "restart it with this version"} {
-		s := newScript(t, plainProfile(3))
-		s.run("put a: 0\nwait 5s\nkeep-data n1\n" + write + "\nwait 2s\nplan-unwell dead-after=1h\nlose-user-data")
-		p := s.node(1).process
-		p.survivor = recovery.NewSurvivor(survivor{p}, asOld{survivor{p}})
-		if got := s.run("recover-until before"); !strings.Contains(got, want) {
-			t.Errorf("after %q, %s", write, got)
-		}
-	}
 }
 
 // The only copy has logged a split that never committed. The split that did is in no surviving log, but all that its part

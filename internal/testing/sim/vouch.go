@@ -17,7 +17,7 @@ const (
 	steadyConnection connection = iota
 	// An own connection has carried only this client's requests. So the first finds it new, and later ones may find it idle.
 	ownConnection
-	// An unvouched one is of a client of 0.2.0, or of one on the node's machine.
+	// An unvouched one is of a client on the node's machine.
 	unvouchedConnection
 	connectionKinds
 )

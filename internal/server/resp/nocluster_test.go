@@ -6,7 +6,7 @@ import (
 )
 
 // An MSET that went key by key would not be atomic, and an ERR would not be sent again.
-func TestAnUnknownVersionIsNotTakenForAnOldOne(t *testing.T) {
+func TestANodeThatHasYetToJoinBeginsNoTransaction(t *testing.T) {
 	d := open(t, func(d *frontend) { d.fake.version = 0 })
 	for line := range strings.Lines("MGET a b\nDELRANGE a b\nWATCH a\nSCRIPT LOAD x") {
 		d.dial().script(strings.TrimSpace(line) + " => -TRYAGAIN")
@@ -15,16 +15,4 @@ func TestAnUnknownVersionIsNotTakenForAnOldOne(t *testing.T) {
 		d.dial().script(write + " => -TRYAGAIN\nSET b 2 => -TRYAGAIN")
 	}
 	d.dial().script("RANGE a z => []")
-}
-
-func TestDuringAnUpgradeOnlyWhatNeedsATransactionIsRefused(t *testing.T) {
-	open(t, notUpgraded).dial().script(`
-		MSET a 1 b 1 => OK
-		RENAME a b => -ERR
-		EVAL return 0 => -ERR
-		MULTI => OK
-		INCR a => QUEUED
-		EXEC => -EXECABORT
-		MGET a b => ['1' '1']
-		DEL a b c => 2`)
 }
