@@ -1,7 +1,5 @@
 # A key can expire early if its leader and a follower are frozen together, and all machines then reboot
 
-Status: open.
-
 **Who found it.** We did, by reasoning about [the fix for a leader that is frozen alone](a-key-logged-on-waking-can-expire-early.md). A script then showed it. It has not been tried on real nodes.
 
 **How it shows.** n3 is down. n1, the leader, and n2 are frozen with their clocks for ten minutes, as two guests of one host might be. They wake, and give a key five minutes.
@@ -10,7 +8,7 @@ If n1's date stays behind, the key lives.
 
 **Cause.** n2 is the write's witness, and has lost the same time as n1. So no receipt shows the freeze. n1's date has jumped by it, and n3's earlier receipt is truly as old. They are a majority.
 
-**Why it is open.** Take another history: nobody is frozen, n3 stops just before the same write, and the power is then off for ten minutes. n1 and n3 have the same disks and dates in both.
+**Why it stayed open in 0.4.0.** Take another history: nobody is frozen, n3 stops just before the same write, and the power is then off for ten minutes. n1 and n3 have the same disks and dates in both.
 There the key must be gone, since keys age while their nodes are down, whatever a minority of clocks say. So any rule is early in the one or late in the other.
 
 | Tried or considered | Why not |
@@ -27,5 +25,7 @@ We had rejected this, since keys would be late if n3 had been down and n2 boots 
 **What that costs.** One entry in each range with deadlines that is written while a voter is away. If all then reboot, and one of the other two stays down or has a date that went back, keys are late by the outage.
 By the argument above, any fix has that price. The manual already listed the case.
 
-**Test.** `leader_and_witness_freeze_together` is expected to fail. The two scripts `frozen_pair_*` and `busy_range_with_an_absent_voter_ages_in_an_outage` pass.
-The rule also saves the key in `short_freezes_make_no_key_early`, so the kept bug `short-freezes-go-unseen` is now shown by `one_short_freeze_makes_no_key_early`.
+**Fix.** We chose the side: early never, and late where it cannot be told. A receipt from before the last write now counts only if all voters have answered, and then the least age of all counts.
+[One rule for a range's age](../decisions/one-rule-for-age.md) has the rest. It replaces the note of silent voters.
+
+**Tests.** `leader_and_witness_freeze_together` failed before. So did `TestNoKeyIsEarlyWhateverWasFrozen`, which draws such histories at random.

@@ -1,5 +1,7 @@
 # Keys age by one boot clock, or by a majority of wall clocks
 
+The rules by which a leader weighs receipts have since been replaced by [one rule](one-rule-for-age.md).
+
 ## The problem
 A range's clock counted only what running processes had measured. On three nodes of 0.2.0, a lock with 8 s to live was still there after 12 s of outage, and a restore brought back a login that had expired.
 Deadlines also crept by 1%, which is 7 hours in 30 days. [We had called the first impossible](../bugs/keys-do-not-age-while-down.md), since only a wall clock can tell a second's power cut from a year's, and none was trusted.

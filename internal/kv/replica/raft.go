@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica/expiry"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 )
@@ -92,7 +93,7 @@ func (s *raftStorage) record(commit ranges.Index, entries []*raftpb.Entry, mustS
 	s.Commit = commit
 	if mustSync {
 		state := s.HardState()
-		state.Receipt = s.clock.ReceiptAfter(&s.Own, entries, state.Receipt, s.env.moment)
+		state.Receipt = expiry.ReceiptAfter(&s.Own, entries, state.Receipt, s.env.moment)
 		s.disk.needed = s.Log.Append(state, entries)
 	}
 }

@@ -68,42 +68,59 @@ func (o outage) excuses(taken office) bool {
 	return o.to == 0 || taken.at < o.from || taken.at > o.to+answerWithin || slices.Contains(o.unvouched, taken.desc.ID)
 }
 
-// cannotVouch reports whether a range comes out of an outage with two faults for which docs/guarantees.md lets its keys be late:
-// one voter's wall clock is wild, and another is down, or has yet to store the write that gave the range its first deadline.
-// One that is down counts only if the sound voters are no majority, and all that are up have rebooted.
-func (c *cluster) cannotVouch(r *rangeLedger, rebooted map[*node]bool) bool {
-	var wild, down, behind, measured bool
-	for _, voter := range r.latest().Replicas {
-		n := c.node(voter.Node)
-		switch {
-		case voter.Role == ranges.Learner:
-			continue
-		case n.process == nil:
-			down = true
-			continue
-		case n.wall.wild:
-			wild = true
-		default:
-			g := n.process.log.Lookup(r.id)
-			behind = behind || g != nil && g.Last() < r.last && r.hadNoDeadlineAt(g.Last())
-		}
-		measured = measured || !rebooted[n]
-	}
-	dated := r.latest().Quorum(func(voter ranges.Replica) bool {
-		n := c.node(voter.Node)
-		return n.process != nil && !n.wall.wild
-	})
-	return wild && (behind && !r.hadNoDeadlineAt(r.last) || down && !dated && !measured)
+// A returnedVoter is what one voter of a range has after an outage.
+type returnedVoter struct {
+	up, rebooted, wild bool
+	last               ranges.Index // Of its log.
 }
 
-// hadNoDeadlineAt reports whether the last batch of writes up to an index has no reading of the range's clock.
-func (r *rangeLedger) hadNoDeadlineAt(index ranges.Index) bool {
-	for ; r.entries[index] != nil; index-- {
+// returnedVoters must be called as the outage ends.
+func (c *cluster) returnedVoters(r *rangeLedger, rebooted map[*node]bool) map[ranges.ReplicaID]returnedVoter {
+	voters := map[ranges.ReplicaID]returnedVoter{}
+	for _, voter := range r.latest().Replicas {
+		if voter.Role == ranges.Learner {
+			continue
+		}
+		n := c.node(voter.Node)
+		v := returnedVoter{up: n.process != nil, rebooted: rebooted[n], wild: n.wall.wild}
+		if v.up && n.process.log.Lookup(r.id) != nil {
+			v.last = n.process.log.Lookup(r.id).Last()
+		}
+		voters[voter.ID] = v
+	}
+	return voters
+}
+
+// cannotVouch reports whether docs/guarantees.md lets a range's keys be late by an outage: no voter that had its last write has kept
+// its boot clock, those that had it and have a right date are no majority, and some voter is down, or has rebooted with a wild date.
+// It must be called once the range has settled which write was the last.
+func (r *rangeLedger) cannotVouch(desc *ranges.Descriptor, voters map[ranges.ReplicaID]returnedVoter) bool {
+	var longest ranges.Index
+	for _, v := range voters {
+		longest = max(longest, v.last)
+	}
+	wrote := r.lastWriteThrough(longest)
+	var measured, faulty bool
+	for _, v := range voters {
+		measured = measured || v.up && !v.rebooted && v.last >= wrote
+		faulty = faulty || !v.up || v.wild && v.rebooted
+	}
+	return faulty && !measured && !desc.Quorum(func(voter ranges.Replica) bool {
+		v := voters[voter.ID]
+		return v.up && !v.wild && v.last >= wrote
+	})
+}
+
+// lastWriteThrough returns the last committed entry with a write, up to an index.
+func (r *rangeLedger) lastWriteThrough(index ranges.Index) ranges.Index {
+	for index = min(index, r.last); r.entries[index] != nil; index-- {
 		if writes, ok := statemachine.DecodeWrites(r.entries[index].Data); ok && r.entries[index].GetType() == raftpb.EntryNormal {
-			return writes.Reading == 0
+			for range writes.All() {
+				return index
+			}
 		}
 	}
-	return false
+	return 0
 }
 
 // sufferOutage stops all nodes under load, for longer than the keys with a short time to live have, and then reads them.
@@ -132,10 +149,13 @@ func (c *cluster) sufferOutage(load *workload) {
 		n.start()
 	}
 	for _, r := range c.ledger.all {
-		if c.cannotVouch(r, rebooted) {
-			c.count("outage-unvouched")
-			c.outage.unvouched = append(c.outage.unvouched, r.id)
-		}
+		desc, voters := r.latest(), c.returnedVoters(r, rebooted)
+		c.after(answerWithin, func() {
+			if r.cannotVouch(desc, voters) {
+				c.count("outage-unvouched")
+				c.outage.unvouched = append(c.outage.unvouched, r.id)
+			}
+		})
 	}
 	for _, key := range keys {
 		c.newClient().do(wire.Request{Op: wire.Get, Key: key}, answerWithin, func(wire.Response) {})

@@ -22,7 +22,7 @@ func (s *script) submitPut() *[]wire.Code {
 // again to drop a commit record, and that call goes to the head of its queue.
 func TestAWriteThatIsOvertakenIsStillRefusedInTime(t *testing.T) {
 	s := newScript(t, plainProfile(3))
-	s.run("split m\nput k v ttl=5m\ncommit a:>1 n:>1\nwait 20ms\nstall n2\nkill n3\nwait 4s")
+	s.run("split m\nput k v ttl=5m\ncommit a:>1 n:>1\nwait 20ms\nstall n2\nkill n3\nwait 1s\nfreeze n1\nwait 700ms\nresume n1\nwait 2300ms")
 	got := s.submitPut()
 	s.run("wait 400ms")
 	if len(*got) != 0 {
@@ -34,10 +34,10 @@ func TestAWriteThatIsOvertakenIsStillRefusedInTime(t *testing.T) {
 	}
 }
 
-// A voter has fallen silent, so the leader commits an entry for receipts before the next write.
+// A voter has restarted, and may have missed a freeze, so the leader commits an entry for receipts before the next write.
 func TestAWriteOutwaitsASlowReceipt(t *testing.T) {
 	s := newScript(t, plainProfile(3))
-	s.run("put k v ttl=5m\nwait 1s\nkill n3\nwait 2s\nlag type=AppResp by=600ms")
+	s.run("put k v ttl=5m\nwait 1s\nkill n3\nstart n3\nwait 2s\nlag type=AppResp by=600ms")
 	got := s.submitPut()
 	s.run("wait 2s")
 	if !slices.Equal(*got, []wire.Code{wire.OK}) {
