@@ -1,0 +1,63 @@
+package shelf
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options may differ from one start to the next. Only Dir is required.
+type Options struct {
+	FS  vfs.FS
+	Dir string // The store's alone.
+
+	// MemoryBytes bounds buffers, runs, indexes and one fold. Each long scan takes up to a tenth more.
+	// All of it is on Go's heap. It should be a hundredth of the data.
+	MemoryBytes int64
+	// OpenFiles bounds the files that are open for reading.
+	OpenFiles int
+
+	// ShelfBytes is the usual size of a base, and SpillBytes that at which a buffer spills.
+	ShelfBytes, SpillBytes int64
+	// Columns is how many trays are being filled. Each shelf spills to one of them.
+	Columns int
+	// TrayShare is how large the trays may be, beside the bases. A byte is written about 1 + 1/(2×TrayShare) times.
+	TrayShare float64
+
+	// Frozen holds the data that Adopt has made part of the store.
+	Frozen Frozen
+	// Remove deletes a file. It may do so gradually, unless files are piling up, which hurry says.
+	Remove func(path string, hurry bool) error
+	// OnTrouble is told each error of Run's work, which goes on. It must not wait.
+	OnTrouble func(error)
+}
+
+func (o Options) withDefaults() Options {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, 256<<20)
+	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
+	o.ShelfBytes = cmp.Or(o.ShelfBytes, 32<<20)
+	o.SpillBytes = cmp.Or(o.SpillBytes, 64<<10)
+	o.Columns = cmp.Or(o.Columns, 16)
+	o.TrayShare = cmp.Or(o.TrayShare, 0.45)
+	if o.Remove == nil {
+		o.Remove = func(path string, _ bool) error { return o.FS.Remove(path) }
+	}
+	if o.OnTrouble == nil {
+		o.OnTrouble = func(error) {}
+	}
+	return o
+}
+
+// The shares of MemoryBytes.
+
+func (o *Options) residentBytes() int64 { return o.MemoryBytes / 4 * 3 }
+func (o *Options) bufferBytes() int64   { return o.MemoryBytes / 8 }
+func (o *Options) unsavedBytes() int64  { return o.MemoryBytes / 16 }
+func (o *Options) windowBytes() int64   { return min(o.MemoryBytes/16, o.ShelfBytes/2) }
+
+// smallBaseBytes is the size under which bases share a file.
+func (o *Options) smallBaseBytes() int64 { return o.ShelfBytes / 32 }
+
+// leastTrayBytes keeps a small store from folding all the time.
+func (o *Options) leastTrayBytes() int64 { return 4 * o.ShelfBytes }

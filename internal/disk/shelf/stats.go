@@ -1,0 +1,78 @@
+package shelf
+
+// Stats are a store's sizes, and its counts since it was opened.
+type Stats struct {
+	Shelves, Files int
+	// BaseBytes is what shelves use of bases. FrozenBytes is the part of that which is still to be folded out of Options.Frozen.
+	BaseBytes, FrozenBytes int64
+	// StuckBytes is the part of TrayBytes that failed reads keep on the disk.
+	TrayBytes, StuckBytes int64
+	// RetiredBytes are files that wait for a checkpoint, and DoomedBytes files that wait to be deleted.
+	RetiredBytes, DoomedBytes int64
+	// Unfoldable counts the shelves that a fold could not read.
+	Unfoldable int
+
+	// MemoryBytes is what the store holds now, outside folds and scans. BufferBytes is the part that is on no disk yet.
+	MemoryBytes, BufferBytes int64
+	// IndexBytes and ListBytes are what all indexes, and all keys of later writes, would take if they were loaded.
+	IndexBytes, ListBytes int64
+	// ShortOfMemory says that memory and not room decides when to fold, so more is written, or that reads must load indexes again.
+	ShortOfMemory bool
+
+	// Pressure is about 1 while folds keep up. They hurry above that, and writers are slowed above 1.5.
+	Pressure float64
+	// WantsCheckpoint says that one would free much room.
+	WantsCheckpoint bool
+
+	Reads, ReadBytes, WrittenBytes, SpilledBytes int64
+	Folds, Carries, Loads                        int64
+
+	trayRoom, listRoom           int64
+	trayPressure, growthPressure float64
+}
+
+// Stats never waits for the disk.
+func (s *Store) Stats() Stats {
+	stats := *s.stats.Load()
+	stats.DoomedBytes = s.dir.doomedBytes.Load()
+	stats.MemoryBytes += s.runs.Total()
+	stats.Reads, stats.ReadBytes, stats.WrittenBytes = s.dir.reads.Load(), s.dir.readBytes.Load(), s.dir.writtenBytes.Load()
+	stats.Loads = s.runs.Loads()
+	return stats
+}
+
+func (s *Store) publishStats() {
+	stats := s.currentStats()
+	s.stats.Store(stats)
+	if s.hasChores(stats) {
+		s.choreWanted.Raise()
+	}
+}
+
+// currentStats needs the writing lock.
+func (s *Store) currentStats() *Stats {
+	o, sums := &s.opts, &s.sums
+	stats := &Stats{
+		Shelves: s.shelves.Len(), Files: len(s.files), BaseBytes: sums.baseBytes, FrozenBytes: sums.frozenBytes,
+		RetiredBytes: s.checkpoints.retiredBytes, Unfoldable: s.chores.unfoldable.Len(),
+		MemoryBytes: sums.bufferBytes + sums.runBytes, BufferBytes: sums.bufferBytes, IndexBytes: sums.indexBytes, ListBytes: sums.listBytes,
+		SpilledBytes: sums.spilledBytes, Folds: s.chores.folds, Carries: s.chores.carries,
+		trayRoom: max(int64(o.TrayShare*float64(sums.baseBytes)), o.leastTrayBytes()),
+		listRoom: max(o.residentBytes()*4/5-sums.indexBytes, o.residentBytes()/4, 1),
+	}
+	for _, f := range s.trays {
+		stats.TrayBytes += f.size.Load()
+		stats.StuckBytes += f.stuckBytes
+	}
+	room := float64(stats.TrayBytes-stats.StuckBytes) / float64(stats.trayRoom)
+	// However short memory is, trays get a sixteenth of their room. Beyond that, loading lists again is the lesser cost.
+	memory := min(float64(sums.listBytes-sums.stuckListBytes)/float64(stats.listRoom), 16*room)
+	stats.trayPressure = max(room, memory)
+	if sums.excessBytes > 0 {
+		stats.growthPressure = 1 + float64(sums.excessBytes)/float64(8*o.ShelfBytes)
+	}
+	stats.Pressure = max(stats.trayPressure, stats.growthPressure)
+	stats.ShortOfMemory = memory > max(room, clearingFrom*3/4) || sums.indexBytes+sums.listBytes > o.residentBytes()
+	stats.WantsCheckpoint = s.checkpoints.retiredBytes > stats.trayRoom/8
+	return stats
+}
