@@ -4,6 +4,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -71,27 +72,59 @@ func TestNeedsCoresIsTheFirstLineOfATest(t *testing.T) {
 	}
 }
 
-// Limits on files and functions can be met by cutting text. This one takes dividing state.
+// ceilings has the types that were over the limit when their casts were first counted. A figure here may only fall.
+var ceilings = map[string]int{
+	"internal/kv/replica.Replica":        234,
+	"internal/kv/store.Store":            180,
+	"internal/cluster/placement.Planner": 163,
+}
+
+// Limits on files and functions can be met by cutting text. This one takes dividing state,
+// so the methods of a cast, such as `type txnHost Replica`, count as those of the type that it is cast from.
 func TestNoTypeHasTooManyMethods(t *testing.T) {
 	const most = 150
-	methods := map[string]int{}
+	methods, castFrom := map[string]int{}, map[string]string{}
 	method := regexp.MustCompile(`(?m)^func \((?:\w+ )?\*?(\w+)`)
 	err := filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err
 		}
 		text, err := os.ReadFile(path)
-		for _, m := range method.FindAllSubmatch(text, -1) {
-			methods[filepath.Dir(path)+"."+string(m[1])]++
+		if err != nil {
+			return err
 		}
-		return err
+		pkg := strings.TrimPrefix(filepath.Dir(path), "../../") + "."
+		for _, m := range method.FindAllSubmatch(text, -1) {
+			methods[pkg+string(m[1])]++
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, text, parser.SkipObjectResolution)
+		if err != nil {
+			return err
+		}
+		for node := range ast.Preorder(file) {
+			if spec, ok := node.(*ast.TypeSpec); ok {
+				if from, ok := spec.Type.(*ast.Ident); ok && types.Universe.Lookup(from.Name) == nil && from.Name != spec.Name.Name {
+					castFrom[pkg+spec.Name.Name] = pkg + from.Name
+				}
+			}
+		}
+		return nil
 	})
 	if err != nil || len(methods) == 0 {
 		t.Fatalf("found %d types: %v", len(methods), err)
 	}
+	withCasts := map[string]int{}
 	for name, n := range methods {
-		if n > most {
-			t.Errorf("%s has %d methods, and may have %d: give a part of its state a type of its own", strings.TrimPrefix(name, "../../"), n, most)
+		for castFrom[name] != "" {
+			name = castFrom[name]
+		}
+		withCasts[name] += n
+	}
+	for name, n := range withCasts {
+		if limit := max(most, ceilings[name]); n > limit {
+			t.Errorf("%s has %d methods with its casts, and may have %d: give a part of its state a type of its own", name, n, limit)
+		} else if n < ceilings[name] {
+			t.Logf("%s has %d methods with its casts: its ceiling of %d can fall", name, n, limit)
 		}
 	}
 }
