@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/testing/lincheck"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 const (
@@ -73,7 +74,7 @@ func (a *availability) check(p *probe) []Violation {
 		descs := inForce(line, a.onset(p, first)-reportLag, at.end)
 		from, to := a.inexcusable(p, descs, p.attempts[first].call, at.end)
 		a.longest = max(a.longest, to-from)
-		if to-from > a.within {
+		if timelimit.Exceeded(to-from, a.within) {
 			found = append(found, Violation{Available, from, to, fmt.Sprintf("%v got no answer from %v; last error: %v",
 				p, inForce(line, from, from), p.attempts[max(first, i-1)].err)})
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 // hangTimeout bounds every wait. It is there to end a hang, not to judge speed.
@@ -75,7 +76,7 @@ func eventually(t *testing.T, reached func() error) {
 		err := reached()
 		if err == nil {
 			return
-		} else if time.Since(began) > hangTimeout {
+		} else if timelimit.Exceeded(time.Since(began), hangTimeout) {
 			t.Fatalf("still, after %v: %v", hangTimeout, err)
 		}
 	}
@@ -83,7 +84,9 @@ func eventually(t *testing.T, reached func() error) {
 
 func (c cluster) run(args ...string) string {
 	c.t.Helper()
+	began := time.Now()
 	out, err := c.Run(testContext(c.t), args...)
+	timelimit.Used(time.Since(began), hangTimeout)
 	if err != nil {
 		c.t.Fatalf("%v\n%s", err, out)
 	}

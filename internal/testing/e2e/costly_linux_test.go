@@ -20,6 +20,7 @@ import (
 	"github.com/drover-kv/drover/internal/server/resp"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 var (
@@ -211,7 +212,7 @@ func expectAnswers(t *testing.T, db *client.Client, key string) (stop func()) {
 	reader.Go(func() {
 		for last := time.Now(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			_, _, err := db.Get(ctx, []byte(key))
-			if silence := time.Since(last); silence > 5*time.Second {
+			if silence := time.Since(last); timelimit.Exceeded(silence, 5*time.Second) {
 				t.Errorf("%q was not answered for %v: %v", key, silence, err)
 				return
 			} else if err == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 // One node's disk is full, and then the leader fails. The other two are a majority, so they must
@@ -61,7 +62,7 @@ func TestALeaderWhoseAppendsAreLostMakesWayBesideAFullDisk(t *testing.T) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	if err := db.Put(ctx, []byte("k"), []byte("w")); err != nil || time.Since(began) > 5*time.Second {
+	if err := db.Put(ctx, []byte("k"), []byte("w")); err != nil || timelimit.Exceeded(time.Since(began), 5*time.Second) {
 		t.Errorf("a write ended after %v: %v\n%s", time.Since(began).Round(time.Second), err, c.run("ranges"))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 // One node is getting its replicas by paced snapshots when the disk of a node that sends them fills. The
@@ -56,7 +57,7 @@ func TestSnapshotsFromAFullDiskAreNotPacedWhileWritesWaitForThem(t *testing.T) {
 	stop()
 	writers.Wait()
 	for part, silence := range longest {
-		if silence > 5*time.Second {
+		if timelimit.Exceeded(silence, 5*time.Second) {
 			t.Errorf("the range that starts at p%d took no write for %v", part, silence.Round(time.Second))
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 var (
@@ -187,7 +188,7 @@ func TestLargeWritersLeaveEveryRangeToALightClient(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	if gap := slices.Max(gaps); gap > 5*time.Second {
+	if gap := slices.Max(gaps); timelimit.Exceeded(gap, 5*time.Second) {
 		t.Errorf("a range took no small write for %v", gap)
 	} else {
 		t.Logf("the longest gap was %v", gap)

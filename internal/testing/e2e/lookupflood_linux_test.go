@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 var lookupFloodOfGets = flag.Bool("lookup-flood-of-gets", false, "for comparison, have TestAFloodOfLookupsSilencesNoRange send as many gets instead")
@@ -83,7 +84,7 @@ func TestAFloodOfLookupsSilencesNoRange(t *testing.T) {
 	}
 	flood.Wait()
 	t.Logf("a valid client had %d writes served, at most %v apart, and %d failed", served, longest.Round(time.Millisecond), failed)
-	if longest > 5*time.Second || served == 0 {
+	if timelimit.Exceeded(longest, 5*time.Second) || served == 0 {
 		t.Error("a range with a majority took no write for over 5 s")
 	}
 	if served < 100 { // It has time for about 700.

@@ -21,6 +21,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 var hotMoves = flag.Bool("hot-moves", false, "run the tests that move a large range under heavy writes, which take minutes")
@@ -220,7 +221,7 @@ func startHotRange(t *testing.T) *hotRange {
 func (h *hotRange) watch(limit time.Duration, reached func() bool) (fewest int64) {
 	var perS []int64
 	for began := time.Now(); len(perS) == 0 || !reached(); {
-		if time.Since(began) > limit {
+		if timelimit.Exceeded(time.Since(began), limit) {
 			h.t.Errorf("not done after %v:\n%s", limit, h.run("moves"))
 			break
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 // A node that returns needs more than a second to reach a split in its log, so it is sent paced snapshots of
@@ -74,7 +75,7 @@ func TestAReplicaThatAwaitsASnapshotDoesNotSilenceItsRange(t *testing.T) {
 	stop()
 	writers.Wait()
 	for part, silence := range longest {
-		if silence > 5*time.Second {
+		if timelimit.Exceeded(silence, 5*time.Second) {
 			t.Errorf("the range that starts at p%d took no write for %v", part, silence.Round(time.Second))
 		}
 	}

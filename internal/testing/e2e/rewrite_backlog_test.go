@@ -14,6 +14,7 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 // An EXPIRE takes 50 bytes in the log, and has every replica write its key's whole value again. Here
@@ -74,7 +75,7 @@ func TestARangeAnswersAfterPipelinesOfExpireOnLongValues(t *testing.T) {
 	}
 	took := time.Since(began).Round(100 * time.Millisecond)
 	t.Logf("a small write succeeded %v after the load had ended", took)
-	if took > 5*time.Second {
+	if timelimit.Exceeded(took, 5*time.Second) {
 		t.Fail()
 	}
 }

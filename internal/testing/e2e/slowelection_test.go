@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 // Two nodes of three have slow disks, though not so slow that they count as stalled, and the third fails.
@@ -68,7 +69,7 @@ func TestTwoSlowDisksElectALeaderInTime(t *testing.T) {
 			writers.Wait()
 			slices.Sort(took)
 			t.Logf("the ranges took %v", took)
-			if longest := took[keys-1]; longest > 5*time.Second {
+			if longest := took[keys-1]; timelimit.Exceeded(longest, 5*time.Second) {
 				t.Errorf("a range with a majority took no write for %v (the test gives up after %v)", longest, giveUpAfter)
 			}
 		})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 var twoFindingsDelay = flag.Duration("two-findings-read-delay", 10*time.Millisecond, "how long a read of the disk takes in TestVerifyTakesNoSoundRangeDown")
@@ -74,7 +75,7 @@ func TestVerifyTakesNoSoundRangeDown(t *testing.T) {
 	stop()
 	probe.Wait()
 	t.Logf("the longest time without a write was %v, and %d writes failed", longest, failed)
-	if longest > 5*time.Second || failed > 0 {
+	if timelimit.Exceeded(longest, 5*time.Second) || failed > 0 {
 		t.Error("a range with three sound replicas was down")
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/release"
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 // A program is built at most once, when a test first asks for it.
@@ -127,6 +128,7 @@ func Start(t testing.TB, opts localcluster.Options) *localcluster.Cluster {
 	opts.Flags = append([]string{"--memory", "512MiB"}, opts.Flags...)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	defer func(began time.Time) { timelimit.Used(time.Since(began), time.Minute) }(time.Now())
 	c, err := localcluster.Start(ctx, opts)
 	if err != nil {
 		t.Fatal(err)
