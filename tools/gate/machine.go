@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,15 +16,41 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/drover-kv/drover/internal/testing/timelimit"
 )
 
 // apart runs a command with a loopback and mounts of its own, so that it meets no other job's ports and leaves no mount behind.
 var apart = []string{"unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
 
+// idly runs a command in the scheduler's idle class, where it loses its core as soon as anything else wants it.
+var idly = []string{"chrt", "--idle", "0"}
+
+// hasIdleClass also asks for 2 GiB a core, since with that class more jobs run at once than there are cores for.
+func hasIdleClass(cores int) bool {
+	return exec.Command(idly[0], slices.Concat(idly[1:], []string{"true"})...).Run() == nil && availableMemory() >= uint64(cores)<<31
+}
+
+// availableMemory returns the bytes that the machine has to spare, and no more than a container's limit.
+func availableMemory() (available uint64) {
+	info, _ := os.ReadFile("/proc/meminfo") // Only Linux has it.
+	if match := regexp.MustCompile(`MemAvailable:\s*(\d+) kB`).FindSubmatch(info); match != nil {
+		kib, _ := strconv.ParseUint(string(match[1]), 10, 64) // The pattern has checked it.
+		available = kib << 10
+	}
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		return min(available, limit)
+	}
+	return available
+}
+
 // A machine keeps jobs apart, as far as it can.
 type machine struct {
 	cores         []int
 	pins, isolate bool
+	idleClass     bool
 	dir           string
 	env           []string
 	syncs         *syncProbe
@@ -40,6 +67,7 @@ func newMachine(out io.Writer) (m machine, err error) {
 	if !m.isolate {
 		fmt.Fprintln(out, "Jobs share the machine's network: namespaces take Linux, root, unshare and ip.")
 	}
+	m.idleClass = m.pins && hasIdleClass(len(m.cores))
 	m.dir, err = os.MkdirTemp("", "gate")
 	if err != nil {
 		return m, err
@@ -88,11 +116,11 @@ func (m machine) run(ctx context.Context, j *job, cores []int) (r result) {
 	defer log.Close()
 
 	// The limit is there to end a hang, not to judge speed.
-	limit := 25*time.Minute + 3*j.expected*time.Duration(j.cores)/time.Duration(len(cores))
+	limit := 25*time.Minute + 3*j.expected*time.Duration(j.cores)/time.Duration(cmp.Or(len(cores), 1))
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("still running after %v", limit))
 	defer cancel()
 	cmd := m.command(ctx, j, cores)
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(cmd.Env, "TMPDIR="+dir)
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(cmd.Env, "TMPDIR="+dir, timelimit.Variable+"="+dir+".limits")
 	began := time.Now()
 	r.err = cmd.Run()
 	r.took, r.slowSync = time.Since(began), m.syncs.slowestSince(began)
@@ -102,6 +130,7 @@ func (m machine) run(ctx context.Context, j *job, cores []int) (r result) {
 		r.written = 512 * int64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Oublock)
 	}
 	r.output, err = os.ReadFile(log.Name())
+	r.uses = slices.Concat(readUses(j.name, dir+".limits"), packageUses(j, r.output), []use{{j.name, "the gate's own", r.took, limit}})
 	r.err = errors.Join(r.err, err, context.Cause(ctx))
 	if r.err == nil && ranNoTest(r.output) {
 		r.err = errors.New("it selects no test")
@@ -120,9 +149,13 @@ func (m machine) command(ctx context.Context, j *job, cores []int) *exec.Cmd {
 	if m.isolate && !j.network {
 		args = slices.Concat(apart, args)
 	}
-	if m.pins {
+	switch {
+	case len(cores) == 0:
+		args = slices.Concat([]string{"taskset", "-c", coreList(m.cores)}, idly, args)
+		env = append(env, "GOMAXPROCS="+strconv.Itoa(j.cores)) // That is also how many compilers `go` runs.
+	case m.pins:
 		args = slices.Concat([]string{"taskset", "-c", coreList(cores)}, args)
-	} else {
+	default:
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(len(cores)))
 	}
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)

@@ -1,6 +1,6 @@
 // Gate runs jobs side by side, each on cores of its own, in its own network and temporary directory.
 // It reads them from standard input, as .ci/run and .ci/slow write them: see parsePlan.
-// It runs each job once, whatever the outcome, and exits with 0 only if none failed.
+// It retries nothing, and exits with 0 only if none failed.
 package main
 
 import (
@@ -21,6 +21,8 @@ var (
 	timesFile = flag.String("times", "", "the `file` that says how long each job took")
 	record    = flag.Bool("record", false, "write the times of the jobs that pass to that file")
 	list      = flag.Bool("list", false, "print the jobs, and run nothing")
+	listCores = flag.Int("cores", 0, "with -list: predict the time on this `many` cores")
+	repeat    = flag.Int("repeat", 1, "run each job that matches this many `times`, side by side. All must pass")
 	verbose   = flag.Bool("v", false, "print the output of the jobs that pass, too")
 )
 
@@ -55,22 +57,30 @@ func run(ctx context.Context, pattern string) error {
 	if len(jobs) == 0 {
 		return fmt.Errorf("no job matches %q; -list names them", pattern)
 	}
-	if *list {
-		printPlan(os.Stdout, jobs)
-		return nil
+	if *repeat < 1 {
+		return errors.New("-repeat must be at least 1")
 	}
+	jobs = repeated(jobs, match, *repeat)
 
 	m, err := newMachine(os.Stdout)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(m.dir) // It stays if it holds what a failed job left.
+	room := capacityOf(m.cores, m.idleClass)
+	if *list {
+		if *listCores > 0 {
+			room = capacityOf(make([]int, *listCores), true)
+		}
+		printPlan(os.Stdout, jobs, room)
+		return nil
+	}
 	r := report{out: os.Stdout, began: time.Now(), verbose: *verbose, knownBugs: filepath.Join(m.dir, "known-bugs")}
 	defer os.Remove(r.knownBugs)
 	m.env = append(m.env, "DROVER_KNOWN_BUGS="+r.knownBugs)
 	go m.syncs.run(ctx, m.dir)
 	fmt.Printf("%d jobs on %d cores. Each line has a job's time, the cores that it kept busy, what it wrote, and the disk's slowest sync meanwhile.\n", len(jobs), len(m.cores))
-	schedule(jobs, m.cores, func(j *job, cores []int) result { return m.run(ctx, j, cores) }, r.add)
+	schedule(jobs, room, func(j *job, cores []int) result { return m.run(ctx, j, cores) }, r.add)
 	if *record {
 		err = writeTimes(*timesFile, all, r.results)
 	}

@@ -23,14 +23,15 @@ type job struct {
 	expected time.Duration
 
 	after   []*job // These must have passed. They come earlier in the plan, so there is no cycle.
-	disk    bool   // It writes in bulk. All jobs share the disk, so only one such runs at a time.
+	disk    bool   // It writes in bulk. All jobs share the disk, so such jobs take turns.
+	idle    bool   // It holds nothing to a real clock, and so can make do with what other jobs leave of their cores.
 	network bool   // It stays in the machine's network.
 	show    bool   // Its output is printed even if it passes.
 }
 
 // parsePlan reads a job from each line:
 //
-//	NAME CORES [after=NAME]... [+disk] [+network] [+show] COMMAND
+//	NAME CORES [after=NAME]... [+disk] [+idle] [+network] [+show] COMMAND
 func parsePlan(plan io.Reader, recorded map[string]time.Duration) (jobs []*job, err error) {
 	byName := map[string]*job{}
 	lines := bufio.NewScanner(plan)
@@ -63,6 +64,8 @@ func parseJob(line string, earlier map[string]*job) (*job, error) {
 			j.after = append(j.after, earlier[name])
 		case option == "+disk":
 			j.disk = true
+		case option == "+idle":
+			j.idle = true
 		case option == "+network":
 			j.network = true
 		case option == "+show":
@@ -88,13 +91,32 @@ func selectJobs(all []*job, match *regexp.Regexp) []*job {
 	return slices.DeleteFunc(slices.Clone(all), func(j *job) bool { return !wanted[j] })
 }
 
-func printPlan(out io.Writer, jobs []*job) {
+// repeated has each job that matches n times. Those that only come before one run once.
+func repeated(jobs []*job, match *regexp.Regexp, n int) []*job {
+	all := slices.Clone(jobs)
+	for range n - 1 {
+		for _, j := range jobs {
+			if match.MatchString(j.name) {
+				again := *j
+				all = append(all, &again)
+			}
+		}
+	}
+	return all
+}
+
+func printPlan(out io.Writer, jobs []*job, c capacity) {
 	var work time.Duration
 	for _, j := range jobs {
-		work += j.expected * time.Duration(j.cores)
-		fmt.Fprintf(out, "%5s on %2d cores  %s\n", minutes(j.expected), j.cores, j.name)
+		class := "idle"
+		if !c.inIdleClass(j) {
+			class = "own"
+			work += j.expected * time.Duration(j.cores)
+		}
+		fmt.Fprintf(out, "%5s on %2d %4s cores  %s\n", minutes(j.expected), j.cores, class, j.name)
 	}
-	fmt.Fprintf(out, "%d jobs, which hold cores for %.0f core-minutes\n", len(jobs), work.Minutes())
+	fmt.Fprintf(out, "%d jobs, which hold cores for %.0f core-minutes. By their recorded times, they take %s on %d cores\n",
+		len(jobs), work.Minutes(), minutes(predict(jobs, c)), len(c.cores))
 }
 
 // readTimes reads lines of a job's name and its seconds.

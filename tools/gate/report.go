@@ -38,8 +38,12 @@ func (r result) verdict() string {
 
 func (r result) String() string {
 	seconds := max(r.took.Seconds(), 0.001)
-	return fmt.Sprintf("%-7s %5s, %3.1f of %d cores, %3.0f MB/s, sync %3d ms  %s", r.verdict(), minutes(r.took),
-		r.cpu.Seconds()/seconds, len(r.cores), float64(r.written)/1e6/seconds, r.slowSync.Milliseconds(), r.job.name)
+	had := "idle"
+	if len(r.cores) > 0 {
+		had = fmt.Sprint("of ", len(r.cores))
+	}
+	return fmt.Sprintf("%-7s %5s, %3.1f %s cores, %3.0f MB/s, sync %3d ms  %s", r.verdict(), minutes(r.took),
+		r.cpu.Seconds()/seconds, had, float64(r.written)/1e6/seconds, r.slowSync.Milliseconds(), r.job.name)
 }
 
 func minutes(d time.Duration) string {
@@ -70,6 +74,7 @@ func (p *report) finish(cores int) (failures int) {
 	for _, r := range p.results[:min(10, len(p.results))] {
 		fmt.Fprintln(p.out, r)
 	}
+	printUses(p.out, p.results)
 	for _, r := range with["FAILED"] {
 		fmt.Fprintf(p.out, "\n== FAILED %s: %v\n$ %s\n%s", r.job.name, r.err, r.job.command, r.output)
 	}
