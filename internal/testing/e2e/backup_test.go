@@ -470,8 +470,10 @@ func TestBackupAndRestoreInAClusterThatIsStillAtAnOldVersion(t *testing.T) {
 	if out, err := n.Run(testContext(t), "backup", "--to", dir); err != nil || strings.Contains(out, "not one instant") {
 		t.Errorf("the backup says %q, and ends with %v", out, err)
 	}
-	u.run("del", "k")
-	u.run("restore", "--from", dir)
+	for _, args := range [][]string{{"del", "k"}, {"restore", "--from", dir}} {
+		_, err := n.Run(testContext(t), args...) // The cluster's own command is that of its founder.
+		check(t, err)
+	}
 	u.contents().mustEqual(t, dataset{"k": "v"})
 }
 
