@@ -1,0 +1,47 @@
+# An independent review of the tests that changed for 0.5.0
+
+Someone who made none of these changes read each fault test and checker that was loosened, replaced or deleted since `d3f6937f`, and planted mistakes where in doubt.
+The review covers the commits that it names. Rows marked *read* had nothing planted.
+
+## One rule for a range's age, `fcbafb2a`
+**Accepted, together with the manual's new table of lateness.** Against the table of 0.4.0 they would be too loose. No check of earliness was loosened.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The three scripts `late_…receipt…` | The last wait is 10 s, not 4 | They allow 9 s of lateness, which is just the new bound: a second, 0.1% of 2,000 s, and a lag of 6 s. They would pass with a wait of 8 s, and not of 7 |
+| `one_short_freeze_makes_no_key_early` | 3 s, not 1.1 | Within the bound, which is here the whole outage. It would pass with 2 s, and not with 1.5. Its kept bug has a new script |
+| `slow_voter_costs_one_entry_for_its_receipt` | Deleted | Its mechanism is gone. We ran it again: the range falls quiet, with no further entry |
+| `cannotVouch`, for random runs | Excuses more outages | *Read.* As the manual's row, but that it also excuses a date that jumped forward |
+| `TestAWriteThatIsOvertakenIsStillRefusedInTime`, `TestAWriteOutwaitsASlowReceipt` | New set-ups | Each fails with its own mistake planted |
+| Seven kept bugs with new scripts | | Each fails its script |
+
+Each of the rule's three bounds was then spoilt in three ways. These are the scripts that failed, of those with a time to live and a crash, kill or freeze:
+
+| Bound | Left out | 3 s late | 1 s early |
+|---|---|---|---|
+| One boot clock | 1 | **0** | 3 |
+| A majority | 4 | 3 | 6 |
+| All voters | 3 | 1 | 4 |
+
+No script holds the first bound to its 1%. With 2% planted, only `TestResult` failed.
+
+**One case is a step back, with no wrong date.** A voter is one write behind, all machines reboot, the third stays away, and the two are trusted. Before the change the keys were on time. Now a key with a minute to live outlives an outage of ten.
+A study of 0.4.0 had held that the manual allowed this already, but its example needed a wrong date. The new table states it.
+
+## The gates of old releases, `a6e893f0` and `f295c8bc`
+| Test | Verdict |
+|---|---|
+| Two scripts of a full follower, pinned to 0.3.0, deleted | Accepted. We had `GainsRoom` ignore the reserve, ignore whether the range shrank, and never hold: 3, 1 and 3 of the remaining scripts failed |
+| `merge_waits_for_quiet_ranges`, deleted | *Read.* Its twin expects the same refusals, and a stored date has a new test |
+| `paced_snapshot_becomes_rescue`, `outdated_tail_is_no_fork`, staged anew | Each still fails with its kept bug |
+| Three tests of recoveries, in which a tight disk now keeps baselines out | *Read.* The same expectations |
+| Tests of `MSET` and `DEL` key by key, of refusals before an upgrade's finish, and of peers of 0.2.0 and 0.3.0 | *Read.* Each needed a cluster version or a peer that no longer runs |
+
+## Others
+| Commit | Change | Verdict |
+|---|---|---|
+| `01e065e5`, which did not list it | Two thirds of the simulator's clients have short deadlines, so fewer late copies of a write can apply | Accepted. In 40 seeds, four kept bugs of retries failed 4, 0, 0 and 4 with the old deadlines, and 2, 0, 1 and 6 with the new. Two of deadlines failed none, and now 4 and 2 |
+| `cc6fc24b` | After `recover`, a write may be there that its client knows not to have applied | *Read.* Only in a listed span, and after a disowned attempt. Its test shows the two histories with one log. The manual's "never will" must except recoveries |
+| `c2c3bc34` | A dying leader's commit is judged as its own. The operator trusts in one more case | *Read.* It goes through the same check of durability, and earlier |
+| `b56c1b23` | A lone node's test has tokens of its own | *Read.* A new test forces the sweep that it now avoids |
+| `94bb0117`, `653b5cd4` | Limits of time are reported, and jobs are moved | *Read.* Every limit and comparison is the same. Most of the simulator's runs under the race detector are now only in `.ci/slow` |
