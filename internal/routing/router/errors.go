@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -32,6 +34,17 @@ type callError struct {
 	outcome error // ErrNotApplied or ErrUnknown.
 	cause   error // What ended the call, unless that was lastErr.
 	lastErr error // The latest one, if any.
+
+	openUntil clock.Time // With ErrUnknown, the write's deadline.
+}
+
+// OpenFor returns for how long a write that has ended with err could still enter a log. After that, any read that succeeds tells
+// for good whether it applied. A write can end early, as when one before it on its key runs out of time.
+func OpenFor(err error) time.Duration {
+	if e, ok := err.(*callError); ok && e.openUntil != 0 {
+		return max(untilPast(e.openUntil), 0)
+	}
+	return 0
 }
 
 func (e *callError) Error() string {

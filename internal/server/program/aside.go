@@ -1,6 +1,8 @@
 package program
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,20 +21,41 @@ type slowKey string
 
 func (slowKey) Error() string { return "a key is slow to read" }
 
-// setAside has j wait outside its queue until key can be read.
+var errHandedBack = errors.New("a range that it needs has only just answered")
+
+// setAside has j wait outside its queue until key can be read, and then hands it back. Only its sender knows whether
+// its client still waits, or has sent it again as a new command.
 func (r *Runner) setAside(j *job, key []byte) {
 	span := r.node.SpanOf(key)
 	r.countAside(span, +1)
 	look := wire.Request{Op: wire.Get, Key: key, Options: wire.Options{Flags: wire.KeysOnly}}
 	r.node.Start(look, max(j.until.Sub(clock.Now()), 1), func(_ wire.Response, err error) {
 		r.countAside(span, -1)
-		if err != nil {
-			j.refuse(err)
-			return
+		if err == nil {
+			r.expect(j, span)
 		}
-		j.answered = append(j.answered, span)
-		r.enqueue(j)
+		j.refuse(cmp.Or(err, errHandedBack))
 	})
+}
+
+// expect remembers until j's deadline which ranges have answered it, for its next attempt.
+func (r *Runner) expect(j *job, answered ranges.Span) {
+	id := j.req.ID
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.handedBack[id] = append(slices.Clip(j.answered), answered)
+	time.AfterFunc(j.req.Deadline.Sub(clock.Now()), func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.handedBack, id)
+	})
+}
+
+// answeredBefore returns the ranges that have answered earlier attempts at a program while those were set aside.
+func (r *Runner) answeredBefore(id wire.WriteID) []ranges.Span {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.handedBack[id]
 }
 
 func (r *Runner) countAside(span ranges.Span, more int) {
@@ -58,7 +81,7 @@ func (r *Runner) slowAmong(j *job, reqs []wire.Request) (key []byte, found bool)
 	return nil, false
 }
 
-// waitedFor reports whether key's range has answered j while that was set aside. Then it is only slow, and j must keep its place to get anywhere.
+// waitedFor reports whether key's range has answered an attempt at j that was set aside. Then it is only slow, and j must keep its place to get anywhere.
 func (j *job) waitedFor(key []byte) bool {
 	return slices.ContainsFunc(j.answered, func(span ranges.Span) bool { return span.Contains(key) })
 }

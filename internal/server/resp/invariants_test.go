@@ -20,6 +20,9 @@ func (p *pipeline) checkInvariants() error {
 	if p.first != nil && p.first.finished {
 		return errors.New("the first command has finished")
 	}
+	if p.first != nil && !p.lookout.due && !p.lookout.sawClose.Load() {
+		return errors.New("a command is open, and no look is due")
+	}
 	requests, forecast := 0, 0
 	for c := p.first; c != nil; c = c.next {
 		requests += max(len(c.parts), 1)

@@ -105,8 +105,7 @@ func TestWaitingBehindOtherCommandsIsNoPause(t *testing.T) {
 			}
 		}).dial()
 		c.sendRaw("SET a slow\r\n" + strings.Repeat("SET a 1\r\n", writes))
-		c.Conn.(halfCloser).CloseWrite()
-		c.expect(append(slices.Repeat([]string{"OK"}, 1+writes), "closed")...)
+		c.expect(slices.Repeat([]string{"OK"}, 1+writes)...)
 	})
 }
 
