@@ -23,7 +23,8 @@ func (c *conn) awaitCommand(in *bufio.Reader) error {
 			c.readBy = time.Now().Add(quota.ForfeitLook)
 		}
 		_, err := in.Peek(1)
-		if !keeps || c.access == NoAccess || !errors.Is(err, os.ErrDeadlineExceeded) || c.pipe.hasHungUp() {
+		waits := keeps || c.pipe.account.Midway() && c.ctx.Err() == nil // No idle limit takes its WATCH either.
+		if !waits || c.access == NoAccess || !errors.Is(err, os.ErrDeadlineExceeded) || c.pipe.hasHungUp() {
 			c.readBy = time.Time{}
 			return err
 		}
