@@ -1,6 +1,6 @@
 # `recover` follows a split or a merge of 0.3.0 that never committed
 
-Status: open. It is fixed wherever a survivor knows which term committed in that entry's place, or has the split that did.
+It is fixed wherever a survivor knows which term committed in that entry's place, or has the split that did. The rest is closed as a limit of logs that 0.3.0 or older wrote. An independent attempt to break the proof failed.
 
 **Who found it.** A review of every place that infers a commit, after [such a split had lost writes](replicas-differ-in-their-records.md). The simulator then showed it. It has not been seen on real nodes.
 
@@ -27,4 +27,4 @@ If such a part gets its first write after the upgrade, its [baseline](recover-st
 
 **Why our checks missed it.** No test of recoveries staged two splits at one key.
 
-**Tests.** The scripts `recovery_skips_a_dead_split`, `recovery_sees_a_split_repeated` and `recovery_skips_a_dead_merge`, and `TestAnEntryIsOverruledOnlyByProof`. `TestARecoveryFollowsNoDeadSplit/as-0.3.0` is expected to fail, with baselines and without.
+**Tests.** The scripts `recovery_skips_a_dead_split`, `recovery_sees_a_split_repeated` and `recovery_skips_a_dead_merge`, and `TestAnEntryIsOverruledOnlyByProof`. `TestARecoveryFollowsNoDeadSplit` allows no gap with today's IDs. With those of 0.3.0 it demands that the keys be listed, with baselines and without.

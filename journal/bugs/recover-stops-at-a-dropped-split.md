@@ -39,9 +39,10 @@ It also hid two kept bugs. `txn_renews_behind_a_lock` now lets it pass first. Th
 
 **What is left.** A part without a baseline. For one that 0.3.0 first wrote to, no fix can exist: see the second row above.
 A leader also logs none if it loses the range before it has read it, if its disk is nearly full, if 64 of its ranges already wait, or if the range was born with 64 KiB of locks.
-Followers could hold a view too, and hash it once they lead. That was not built: each would need a timer to let go of it.
+An independent review upheld the proof for 0.3.0, so that case is closed as a limit. **The proof does not cover these four,** which is why the entry stays open. They are a choice: no write waits for a baseline.
+Followers could hold a view too, and hash it once they lead. That was not built: each would need a timer to let go of it, and a restart of all three would still lose the view.
 
 **Tests.** `TestARecoveryReplaysAPartWhoseParentHasDroppedTheSplit`, `TestARecoveryReplaysNothingPastADroppedWrite`, and `TestAReplayFromBaselinesGivesWhatTheReplicasHad`, whose 20 seeds all fail without the fix.
-`TestARecoveryReplaysAPartWithoutABaseline` is expected to fail.
+`TestARecoveryListsAPartWithoutABaseline` demands the copy's value, in a span that is listed as a leftover. `TestARecoveryReplaysAPartWhoseFirstLeaderDiedBeforeItsBaseline` is expected to fail.
 
 A real node kept old files, split, took 500 MB into the parent, a put and an increment into the part, and then got a bad block there. `recover` used to lose both writes, and now keeps both. With a write in the gap it keeps neither, as before.

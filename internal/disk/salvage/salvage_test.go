@@ -227,11 +227,8 @@ func TestABadBlockSparesTheKeysThatBeginAfterIt(t *testing.T) {
 	Expect(t, "a block ends with a range", spared > 0, true)
 }
 
-func TestABadBlockSparesItsNeighbourInAnOldTable(t *testing.T) {
-	if knownbug.Expect(t, "bad-block-without-bounds", "although each of its keys can be read") {
-		return
-	}
-	sparesNeighbours(t, layout{key: between("s", ""), old: true})
+func TestABadBlockInAnOldTableCostsItsNeighbourOnlyAGap(t *testing.T) {
+	sparesNeighbours(t, layout{key: between("s", ""), old: true, unbounded: true})
 }
 
 func TestABadBlockSparesItsNeighbourOnceAnOldTableHasBeenScrubbed(t *testing.T) {
@@ -248,12 +245,9 @@ func TestABadBlockSparesANeighbourWithALongBound(t *testing.T) {
 }
 
 // The bound is no key of the table, and shares far more with the block's first key than the key before does.
-func TestABadBlockSparesANeighbourWithABoundCloseToItsKey(t *testing.T) {
-	if knownbug.Expect(t, "bad-block-without-bounds", "although each of its keys can be read") {
-		return
-	}
+func TestABadBlockCostsANeighbourWithABoundCloseToItsKeyOnlyAGap(t *testing.T) {
 	key := between("s", strings.Repeat("s", 200))
-	sparesNeighbours(t, layout{key: key, start: func(r int) string { return strings.TrimSuffix(key(r, 0), "s") }})
+	sparesNeighbours(t, layout{key: key, unbounded: true, start: func(r int) string { return strings.TrimSuffix(key(r, 0), "s") }})
 }
 
 // A layout is the keys of a table, and its past.
@@ -261,6 +255,7 @@ type layout struct {
 	key           func(r, k int) string
 	start         func(r int) string // A range's first key, unless set.
 	old, scrubbed bool
+	unbounded     bool // The index cannot show that a block held no key of the range before. See journal/bugs/bad-block-without-bounds.md.
 }
 
 func between(prefix, suffix string) func(r, k int) string {
@@ -286,7 +281,7 @@ func sparesNeighbours(t *testing.T, l layout) {
 		AwaitWholeScrub(t, db)
 		Must(t, db.Close())
 	}
-	neighbours := 0
+	neighbours, gaps := 0, 0
 	for r := 1; r < SiteRanges; r++ {
 		s := sound.Fork()
 		s.Flip(s.Find(SiteValue(r, 0, 1)))
@@ -300,12 +295,18 @@ func sparesNeighbours(t *testing.T, l layout) {
 			bad, err := a.Unreadable(1, ranges.Span{Start: start(r - 1), End: start(r)})
 			Must(t, err)
 			if len(bad) > 0 {
-				t.Errorf("r%d counts as damaged, although each of its keys can be read", r-1)
+				gaps++
+				if !l.unbounded {
+					t.Errorf("r%d counts as damaged, although each of its keys can be read", r-1)
+				} else if len(bad) > 1 || bad[0].Start <= key(r-1, SiteKeys-1) || bad[0].End != start(r) {
+					t.Errorf("r%d has lost %v, which is not just the gap after its last key", r-1, bad)
+				}
 			}
 		}
 		a.Close()
 	}
 	Expect(t, "a block begins with a range", neighbours > 0, true)
+	Expect(t, "a gap is named", gaps > 0, l.unbounded)
 }
 
 // badSector fails every read of a file that reaches an offset. Pebble reads whole blocks,

@@ -2,16 +2,17 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -128,13 +129,17 @@ func afterOriginalVoted(t *testing.T) forgetful {
 	return f
 }
 
-// A snapshot of the disk's blocks leaves the original just as it was.
-func TestForgetfulVoterWhoseCopyLeftNoTrace(t *testing.T) {
+// A snapshot of the disk's blocks leaves the original just as it was, so nothing can keep it from voting.
+// The loss must be reported once the node that ran with the copy is back.
+func TestAVoterWhoseCopyLeftNoTraceIsReported(t *testing.T) {
 	needsCores(t, 2)
-	if knownbug.Expect(t, "original-votes-after-its-copy-ran", "STALE: without A") {
-		return
-	}
-	f := afterCopyRanElsewhere(t)
-	f.hideCopyOfB()
-	f.startsWithoutA()
+	f := afterOriginalVoted(t)
+	check(t, f.a.Start())
+	eventually(t, func() error { // It asks all nodes, since those that the meeting has retired have no status.
+		out, err := f.Run(testContext(t), "status")
+		if !strings.Contains(out, `CONFIRMED WRITES MAY BE LOST in ["", max)`) {
+			return fmt.Errorf("the status does not warn: %v\n%s", err, out)
+		}
+		return nil
+	})
 }

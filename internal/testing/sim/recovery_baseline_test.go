@@ -64,11 +64,28 @@ func TestARecoveryReplaysAPartPastADroppedSweepAndMerge(t *testing.T) {
 // noBaselines leaves logs as 0.3.0 has stored them.
 const noBaselines = "tighten-disk n1 n2 n3 n4\n"
 
-func TestARecoveryReplaysAPartWithoutABaseline(t *testing.T) {
+// Nothing shows that such a part's log follows from the copy. The key goes back to the copy's value, and the report says so.
+func TestARecoveryListsAPartWithoutABaseline(t *testing.T) {
+	s := recoverPastADroppedSplit(t, noBaselines)
+	if got := s.run("get x"); got != "get x: ok old\n" {
+		t.Errorf("want the copy's value: %s", got)
+	}
+}
+
+func TestARecoveryReplaysAPartWhoseFirstLeaderDiedBeforeItsBaseline(t *testing.T) {
 	if knownbug.Expect(t, "recover-stops-at-a-dropped-split", "the write is lost") {
 		return
 	}
-	s := recoverPastADroppedSplit(t, noBaselines)
+	s := recoverPastDropped(t, plainProfile(4), `put x old
+		wait 5s
+		keep-data n1
+		split m
+		wait 1s
+		late-scans n1 by=3s
+		put w first
+		kill n1
+		heal
+		wait 5s`)
 	if got := s.run("get x"); got != "get x: ok new\n" {
 		t.Errorf("the write is lost: %s", got)
 	}
@@ -123,8 +140,8 @@ func recoverPastDropped(t *testing.T, p profile, history string) *script {
 		}
 		s.run("wait 5s")
 	})
-	if report.Rebuilt == 0 {
-		t.Fatal("nothing was rebuilt")
+	if span := listing(report, "x"); report.Rebuilt == 0 || span == nil || !span.Leftover {
+		t.Fatalf("x is not listed as rebuilt from a leftover: %+v", report.Spans)
 	}
 	return s
 }

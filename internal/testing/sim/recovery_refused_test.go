@@ -30,7 +30,7 @@ func TestARecoveryListsAWriteThatItCannotKnowToBeOverruled(t *testing.T) {
 		if got := s.run("get k"); got != "get k: ok new\n" {
 			t.Errorf("after %q and a recovery, %s", history.cut, got)
 		}
-		if !lists(report, "k") {
+		if listing(report, "k") == nil {
 			t.Errorf("after %q, k is not in %+v", history.cut, report.Spans)
 		}
 	}
@@ -49,7 +49,10 @@ func (p *process) outline(id ranges.RangeID) []string {
 	return lines
 }
 
-// lists reports whether a recovery has told its operator that key may be wrong.
-func lists(report api.Recovery, key string) bool {
-	return slices.ContainsFunc(report.Spans, func(s api.DeadSpan) bool { return s.Span().Contains([]byte(key)) })
+// listing returns the span by which a recovery has told its operator that key may be wrong, or nil.
+func listing(report api.Recovery, key string) *api.DeadSpan {
+	if i := slices.IndexFunc(report.Spans, func(s api.DeadSpan) bool { return s.Span().Contains([]byte(key)) }); i >= 0 {
+		return &report.Spans[i]
+	}
+	return nil
 }

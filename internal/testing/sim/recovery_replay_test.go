@@ -12,7 +12,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/recovery"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // keepData has nodes keep their data as it is now, as they do before a salvage. Two words are a span that cannot be read there.
@@ -124,6 +123,7 @@ func drawReplayed(d dice, keys []string) string {
 
 // The only copy has logged a split that never committed. The split that did is in no surviving log, but all that its part
 // logged is. The writes from between the two are gone, so the recovery must keep none from after them.
+// 0.3.0 gave both splits the same IDs, so that nothing tells. The keys must then be listed.
 func TestARecoveryFollowsNoDeadSplit(t *testing.T) {
 	for name, setUp := range map[string]string{
 		"as-now":                  "name-parts as-now",
@@ -131,9 +131,6 @@ func TestARecoveryFollowsNoDeadSplit(t *testing.T) {
 		"as-0.3.0-with-baselines": "name-parts as-0.3.0", // The part is first written to after the upgrade.
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name != "as-now" && knownbug.Expect(t, "recover-follows-a-dead-split", "the history has a gap") {
-				return
-			}
 			p := plainProfile(6)
 			p.countsParts = false
 			s := newScript(t, p)
@@ -157,12 +154,17 @@ func TestARecoveryFollowsNoDeadSplit(t *testing.T) {
 				wait 5s
 				plan-unwell dead-after=1h paused
 				set-aside n1 n2
-				lose-user-data
-				recover n1
-				get x`); strings.Count(got, ": ok\n") != 3 || !strings.HasSuffix(got, "get x: ok before\n") {
+				lose-user-data`); strings.Count(got, ": ok\n") != 3 {
+				t.Fatalf("a write has failed:\n%s", got)
+			}
+			report := s.recoverWithout(func() { s.disaster.fenced = true }, 1)
+			if got := s.run("get x"); got != "get x: ok before\n" {
 				t.Fatalf("the copy is not rebuilt:\n%s", got)
 			}
-			if y, z := s.run("get y"), s.run("get z"); z == "get z: ok after\n" && y != "get y: ok between\n" {
+			if listing(report, "y") == nil || listing(report, "z") == nil {
+				t.Errorf("y and z are not both in %+v", report.Spans)
+			}
+			if y, z := s.run("get y"), s.run("get z"); name == "as-now" && z == "get z: ok after\n" && y != "get y: ok between\n" {
 				t.Errorf("the history has a gap:\n%s%s", y, z)
 			}
 		})
