@@ -39,6 +39,22 @@ Seed 172 of `TestLeasesAndExpiryAtFullDrift` was [a leader that polled for ever]
 In 73009161 a move's last joint step had committed, but only the replaced leader knew, and that was cut off. Two of the three new voters had just rebooted. To them it was still a voter, so their doubt waited for it.
 The manual lists that wait after a reboot. The check goes by the committed voters, and so did not excuse it. Neither was changed.
 
+**At `d2f1e14d`,** eleven of 100,000 seeds from 74000000 failed by silence. Each was replayed, and run on for a minute under the same faults. Three never ended, and have causes of their own:
+[74003432](doubters-wait-for-a-former-leader.md), [74083342](only-copy-takes-a-voter-for-a-learner.md) and [2000074018034](checks-misjudge-four-seeds.md), which was the simulator's mistake. The other eight ended by themselves.
+Those marked † are of `TestTransactions`.
+
+| Cause | Seed | What happened | Took |
+|---|---|---|---|
+| A [starved node](starved-nodes-fail-requests.md) leads | 74081742 | A move handed it the range. Its heartbeats were prompt, so it kept its support, while its followers' answers waited up to 14 s in its queue | 15 s to its first commit |
+| | 74086704† | It won an election, and answered the write after the client had stopped waiting for that attempt | Just over 5 s |
+| A starved voter is needed | 74082953, 74096156† | The leader held a write while acknowledgements came seconds late, and then answered "unknown" | 6.0 s, 5.7 s |
+| | 1000074046986† | One voter was down, one starved, and the disk of the third took 217 ms. A transaction was answered late | 5.1 s |
+| Two delays in a row | 74021450 | A voter that had missed a split [needed a snapshot](majority-waits-for-a-snapshot.md) first. Then a node whose appends were lost won, and led for 2.2 s | 4.6 s, too long for the retries of one read |
+| | 74046092† | Beside a deaf voter and a lossy link, the first new leader stepped down after 1.5 s. The second refused the end of a transaction as overload, and lost the range too | A lock of 5.9 s |
+| A clogged leader with a slow clock | 74085284 | It refused writes for 4.7 s, stepped down, and won the next election too. The third voter could not hear it | 6.3 s |
+
+So five need a starved node, and the rest two faults together. A script with only the clog, the slow clock and a cut link did not repeat the last. No election was changed for any of them.
+
 **Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.
 
 Seed 1000000005286 was [a late repair](changing-planners-repair-late.md), and no silence.
