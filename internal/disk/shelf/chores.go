@@ -125,6 +125,11 @@ func (s *Store) Sweep() error { return s.dir.sweep(s.dir.closed.Load) }
 
 func (s *Store) nextFold() *fold {
 	stats := s.currentStats()
+	if stats.Pressure < brakingFrom {
+		if f := s.nextTrim(); f != nil {
+			return f
+		}
+	}
 	_, due, anyDue := s.chores.due.Min()
 	if !anyDue || stats.trayPressure > max(1, stats.growthPressure) {
 		if f := s.nextClearing(); f != nil {

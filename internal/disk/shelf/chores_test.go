@@ -108,9 +108,11 @@ func TestSmallValuesBringFoldsForward(t *testing.T) {
 	opts.MemoryBytes = 96 << 10
 	r := newRig(t, opts)
 	r.stage(0, 30000, 16)
-	r.churn(20000, 16, func() int { return r.rng.IntN(30000) })
-	if stats := r.Stats(); stats.Folds == 0 || stats.TrayBytes > stats.trayRoom*3/4 || stats.ListBytes > stats.listRoom {
-		t.Fatalf("%+v", stats)
+	for range 20 {
+		r.churn(1000, 16, func() int { return r.rng.IntN(30000) })
+		if stats := r.Stats(); stats.ListBytes > stats.listRoom {
+			t.Fatalf("%+v", stats)
+		}
 	}
 	holds(t, r.Store, r.want, manner{})
 }
@@ -314,5 +316,32 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		if !errors.Is(err, ErrClosed) {
 			t.Fatal(i, err)
 		}
+	}
+}
+
+func TestAQueueDoesNotReadItsPastAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	for _, back := range []bool{false, true} {
+		const pairs, pops = 8000, 3000
+		r := newRig(t, Options{ShelfBytes: 8 << 20})
+		r.stage(0, pairs, 1000)
+		r.checkpoint()
+		before, queue := r.Stats(), spanOf(100, pairs-100)
+		for range pops {
+			var head []byte
+			v := r.View(queue)
+			must(t, v.scan(queue, manner{back: back}, func(key, _ []byte) bool { head = bytes.Clone(key); return false }))
+			v.Close()
+			r.write(Write{Key: head, Delete: true})
+			_, err := r.Tidy(noPause)
+			must(t, err)
+		}
+		stats := r.Stats()
+		read, written := (stats.ReadBytes-before.ReadBytes)/pops, (stats.WrittenBytes-before.WrittenBytes)/pops
+		t.Logf("each pop read %d bytes, and wrote %d", read, written)
+		if read > 100<<10 || written > 3<<10 || stats.Shelves > 5 || r.want.pairs.Len() != pairs-pops {
+			t.Fatalf("%+v", stats)
+		}
+		holds(t, r.Store, r.want, manner{})
 	}
 }

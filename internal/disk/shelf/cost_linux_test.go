@@ -3,6 +3,7 @@ package shelf
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -14,22 +15,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 var (
-	costDir     = flag.String("shelf.cost", "", "run TestCost in this directory, which needs room for twice the data")
-	costDataMB  = flag.Int("shelf.data", 1024, "TestCost's keys and values, in MiB")
-	costValue   = flag.Int("shelf.value", 1024, "the bytes of each value")
-	costMemory  = flag.Int64("shelf.memory", 64, "MemoryBytes, in MiB")
-	costShelfKB = flag.Int64("shelf.size", 32<<10, "ShelfBytes, in KiB")
-	costAge     = flag.Float64("shelf.age", 1, "the share of the data that is overwritten before anything is measured")
-	costRate    = flag.Int("shelf.rate", 25000, "the writes in a second, while their cost is measured")
-	costFor     = flag.Duration("shelf.for", 30*time.Second, "and for how long")
-	costSkew    = flag.Bool("shelf.skew", false, "send nine writes in ten to a twentieth of the keys")
-	costLoad    = flag.Bool("shelf.load", false, "fill the store by writes in random order, and not from a stream")
+	costDir        = flag.String("shelf.cost", "", "run TestCost in this directory, which needs room for twice the data")
+	costDataMB     = flag.Int("shelf.data", 1024, "TestCost's keys and values, in MiB")
+	costValue      = flag.Int("shelf.value", 1024, "the bytes of each value")
+	costMemory     = flag.Int64("shelf.memory", 64, "MemoryBytes, in MiB")
+	costShelfKB    = flag.Int64("shelf.size", 32<<10, "ShelfBytes, in KiB")
+	costAge        = flag.Float64("shelf.age", 1, "the share of the data that is overwritten before anything is measured")
+	costRate       = flag.Int("shelf.rate", 25000, "the writes in a second, while their cost is measured")
+	costFor        = flag.Duration("shelf.for", 30*time.Second, "and for how long")
+	costCheckpoint = flag.Int("shelf.checkpoint", 64, "the MiB of writes between checkpoints")
+	costSkew       = flag.Bool("shelf.skew", false, "send nine writes in ten to a twentieth of the keys")
+	costLoad       = flag.Bool("shelf.load", false, "fill the store by writes in random order, and not from a stream")
 )
 
 const costKeyBytes = 21 // A space's prefix, and 16.
@@ -99,7 +102,7 @@ func (c *costRun) start() {
 	c.stop = func() { cancel(); running.Wait() }
 }
 
-// write makes batches as the engine's committer does, and takes a checkpoint where that would flush a memtable of 64 MiB.
+// write makes batches as the engine's committer does.
 func (c *costRun) write(n, perSecond int, next func() int) {
 	pairBytes := costKeyBytes + *costValue
 	size := min(4096, 4<<20/pairBytes)
@@ -118,7 +121,7 @@ func (c *costRun) write(n, perSecond int, next func() int) {
 		must(c, c.Apply(writes))
 		c.sinceCheckpoint += len(room)
 		stats := c.Stats()
-		if c.sinceCheckpoint >= 64<<20 || stats.WantsCheckpoint {
+		if c.sinceCheckpoint >= *costCheckpoint<<20 || stats.WantsCheckpoint {
 			c.checkpoint()
 		}
 		c.mostFiles = max(c.mostFiles, stats.BaseBytes+stats.TrayBytes+stats.RetiredBytes+stats.DoomedBytes)
@@ -220,7 +223,7 @@ func (c *costRun) expect(i int, value []byte) {
 }
 
 func (c *costRun) scanFrom(i, pairs int, how manner) {
-	span := ranges.Span{Start: string(costKey(nil, i)), End: string(costKey(nil, i+max(pairs, 256<<20/(costKeyBytes+*costValue))))}
+	span := ranges.Span{Start: string(costKey(nil, i)), End: string(costKey(nil, i+max(pairs, int(*costShelfKB<<13)/(costKeyBytes+*costValue))))}
 	v, end := c.View(span), min(i+pairs, c.keys)
 	defer v.Close()
 	err := v.scan(span, how, func(_, value []byte) bool {
@@ -257,6 +260,48 @@ func (c *costRun) reads(state string, prepare func()) {
 	c.report(state+" stream", func() { c.scanFrom(0, c.keys, manner{bulk: true}) })
 }
 
+// floor prints what the machine alone costs at this moment, for the same calls on a plain file.
+func (c *costRun) floor() {
+	const extents, reads = 2048, 3000
+	f, err := vfs.Default.Create(filepath.Join(c.opts.Dir, "floor"), vfs.WriteCategoryUnspecified)
+	must(c, err)
+	b, from := make([]byte, extentBytes), make([]byte, extents*extentBytes/8)
+	fillRandomly(c.rng, from)
+	perGB := func(do func(offset int64) error) float64 {
+		cpu, _ := timed(func() {
+			for i := range int64(extents) {
+				must(c, do(i*extentBytes))
+			}
+		})
+		return cpu.Seconds() * 1e9 / (extents * extentBytes)
+	}
+	read := func(offset int64) error { _, err := f.ReadAt(b, offset); return err }
+	touch := perGB(func(offset int64) error {
+		address{}.checksum(nil, b[:copy(b, from[offset%int64(len(from)):])])
+		return nil
+	})
+	write := perGB(func(offset int64) error {
+		_, err := f.WriteAt(b, offset)
+		_, syncErr := f.SyncTo(offset + extentBytes)
+		return errors.Join(err, syncErr)
+	})
+	must(c, f.SyncData())
+	vfs.RandomReadsOption.Apply(f)
+	warm := perGB(read)
+	c.chill()
+	cold := perGB(read)
+	c.chill()
+	cpu, wall := timed(func() {
+		for range reads {
+			_, _ = f.ReadAt(b[:blockBytes], c.rng.Int64N(extents*extentBytes-blockBytes))
+		}
+	})
+	perGB(read)
+	remove, _ := timed(func() { must(c, errors.Join(f.Close(), os.Remove(filepath.Join(c.opts.Dir, "floor")))) })
+	fmt.Printf("the floor, in CPU s/GB: write %.2f, delete %.2f, warm read %.2f, cold read %.2f, copy and checksum %.2f; a cold block %.1f µs of CPU, %.1f of time\n",
+		write, remove.Seconds()*1e9/(extents*extentBytes), warm, cold, touch, float64(cpu)/reads/1e3, float64(wall)/reads/1e3)
+}
+
 func heapBytes() float64 {
 	var m runtime.MemStats
 	runtime.GC()
@@ -277,6 +322,7 @@ func TestCost(t *testing.T) {
 	c.opts = Options{Dir: dir, MemoryBytes: *costMemory << 20, ShelfBytes: *costShelfKB << 10, OnTrouble: func(err error) { t.Error(err) }}
 	c.Store, err = Create(c.opts, c.save)
 	must(t, err)
+	c.floor()
 	c.start()
 	c.fill()
 	_, wall := timed(func() { c.write(int(*costAge*float64(c.keys)), 1e9, c.anyKey) })

@@ -36,7 +36,8 @@
 //	write.go, buffer.go, tiers.go  the way of a write: buffers, spills, and the saving of lists
 //	read.go, scan.go, weigh.go     gets, views, scans and sizes
 //	reshape.go, stage.go           drops, bases from a stream, and frozen data as a base
-//	chores.go, fold.go, pace.go    what to fold, how, and how fast
+//	chores.go, trim.go             what to fold
+//	fold.go, pace.go               how, and how fast
 //	checkpoint.go, description.go  durability, and the start
 //	base.go, basewriter.go         the format of a base
 //	file.go, record.go, check.go   the life of files; checksums; the search for damage

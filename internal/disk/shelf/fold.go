@@ -101,7 +101,8 @@ func (f *fold) install(bases []*newBase) {
 			n++
 		}
 		old := marked[:n]
-		fresh := s.shelvesOn(bases, ranges.Span{Start: old[0].span.Start, End: old[n-1].span.End})
+		span := ranges.Span{Start: old[0].span.Start, End: old[n-1].span.End}
+		fresh := s.shelvesOn(bases, span)
 		fresh[0].column = old[0].column
 		for _, h := range fresh {
 			for _, from := range old {
@@ -112,7 +113,7 @@ func (f *fold) install(bases []*newBase) {
 			}
 			s.setLater(h.contents, s.builder.finish())
 		}
-		s.swap(old, fresh)
+		s.replace(span, fresh...)
 	}
 }
 

@@ -12,12 +12,13 @@ func (s *Store) Drop(span ranges.Span) error {
 	return s.change(func() error {
 		if !isEmpty(span) {
 			s.replace(span, s.newShelf(span, &contents{}))
+			s.unstickTrays() // What could not be read may now be gone.
 		}
 		return nil
 	})
 }
 
-// replace gives the keys of span to fresh shelves, which cover it in order.
+// replace gives the keys of span to fresh shelves, which cover it in order. Empty ones join their empty neighbours.
 func (s *Store) replace(span ranges.Span, fresh ...*shelf) {
 	old := s.overlapping(span)
 	first, last := old[0], old[len(old)-1]
@@ -39,7 +40,6 @@ func (s *Store) replace(span ranges.Span, fresh ...*shelf) {
 		}
 	}
 	s.swap(old, fresh)
-	s.unstickTrays() // What could not be read may now be gone.
 }
 
 func (s *Store) joinEmpty(left, right *shelf) *shelf {

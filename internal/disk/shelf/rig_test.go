@@ -321,8 +321,14 @@ func (r *rig) verify() {
 			r.Fatal(failed)
 		}
 	}
-	if findings := r.check(); len(findings) > 0 {
-		r.Fatal(findings)
+	v, size := r.View(everything), Size{}
+	defer v.Close()
+	must(r, v.Measure(everything, func(key []byte, valueBytes int) bool {
+		size.add(sizeOf(key, int64(valueBytes)))
+		return true
+	}))
+	if findings := r.check(); len(findings) > 0 || size != r.want.size(everything) {
+		r.Fatal(findings, size)
 	}
 	audit(r, r.Store)
 }

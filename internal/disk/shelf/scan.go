@@ -81,7 +81,12 @@ func (v *View) scan(span ranges.Span, how manner, visit func(key, value []byte) 
 	}
 	sc, done := v.s.newScanner(how)
 	defer done()
-	return v.eachPart(span, how.back, func(p part, span ranges.Span) (bool, error) { return sc.scan(p, span, visit) })
+	return v.eachPart(span, how.back, func(p part, span ranges.Span) (bool, error) {
+		if how.bulk {
+			return sc.scan(p, span, visit)
+		}
+		return sc.scanAndSuggest(p, span, visit)
+	})
 }
 
 // start readies sc.later for the later writes of span.
@@ -94,7 +99,7 @@ func (sc *scanner) start(p part, span ranges.Span) (err error) {
 		sc.runs = append(sc.runs, p.buffer.asRun())
 	}
 	w := &sc.later
-	w.part, w.items, w.next = p, w.items[:0], 0
+	w.part, w.items, w.next, w.deletes = p, w.items[:0], 0, 0
 	w.merger.Start(sc.runs, span, w.back)
 	return nil
 }
@@ -165,6 +170,7 @@ type window struct {
 	part
 	merger              sorted.Merger
 	mostBytes, hadBytes int64
+	deletes             int64 // How many the scan has passed in this shelf.
 
 	items        []item
 	next         int
@@ -205,7 +211,7 @@ func (w *window) fill() bool {
 func (w *window) take(visit func(key, value []byte) bool) (more bool, err error) {
 	key, it := w.key(), &w.items[w.next]
 	if it.isDelete() {
-		w.next++
+		w.next, w.deletes = w.next+1, w.deletes+1
 		return true, nil
 	}
 	if w.blank {

@@ -21,7 +21,7 @@ import (
 // Invariants, which the tests' audit checks after each step:
 //  1. Each key belongs to exactly one shelf.
 //  2. files has the files that a shelf uses, or that are filling, and no other.
-//  3. The sums, the sets of shelves, and each file's users are what enter makes of all shelves.
+//  3. The sums and the sets of shelves are what enter makes of all shelves, and each file knows its users.
 type Store struct {
 	opts Options
 	dir  *directory
@@ -50,6 +50,7 @@ type Store struct {
 
 	tidying     sync.Mutex
 	choreWanted wake.Signal
+	trim        atomic.Pointer[ranges.Span] // The last that a scan has suggested.
 	stats       atomic.Pointer[Stats]
 }
 
@@ -68,6 +69,9 @@ type shelf struct {
 	wanted     bool  // It is to be folded, whatever its sizes.
 	unfoldable bool  // A fold could not read it.
 }
+
+func (h *shelf) use(c *contents)       { c.eachFile(func(f *file) { f.users[h] = struct{}{} }) }
+func (h *shelf) stopUsing(c *contents) { c.eachFile(func(f *file) { delete(f.users, h) }) }
 
 func (h *shelf) empty() bool {
 	c := h.contents
@@ -174,7 +178,6 @@ func (s *Store) newShelf(span ranges.Span, c *contents) *shelf {
 // enter adds h to the accounts. Nothing that it looks at may change before leave.
 func (s *Store) enter(h *shelf) {
 	s.count(h, +1)
-	h.contents.eachFile(func(f *file) { f.users[h] = struct{}{} })
 	if len(h.contents.runs) > 0 {
 		s.unsaved[h] = struct{}{}
 	}
@@ -184,7 +187,6 @@ func (s *Store) enter(h *shelf) {
 
 func (s *Store) leave(h *shelf) {
 	s.count(h, -1)
-	h.contents.eachFile(func(f *file) { delete(f.users, h) })
 	delete(s.unsaved, h)
 	s.chores.forget(h)
 	s.checkpoints.changedShelves[h.span.Start] = struct{}{}
@@ -228,6 +230,10 @@ func (s *Store) setContents(h *shelf, c *contents) {
 		h.contents = c
 		h.show()
 	})
+	if !slices.Equal(old.trays, c.trays) { // The base never differs.
+		h.stopUsing(old)
+		h.use(c)
+	}
 	s.letGo(old, c)
 }
 
@@ -245,10 +251,12 @@ func (s *Store) swap(old, fresh []*shelf) {
 	var heirs []*contents
 	for _, h := range old {
 		s.leave(h)
+		h.stopUsing(h.contents)
 		s.setBuffer(h, buffer{})
 	}
 	for _, h := range fresh {
 		s.enter(h)
+		h.use(h.contents)
 		heirs = append(heirs, h.contents)
 	}
 	for _, h := range old {
