@@ -116,11 +116,11 @@ func (j *job) holdAll(ctx context.Context, nodes []rpc.Peer, limit time.Duration
 	defer patience.Stop()
 	var mu sync.Mutex
 	onEach(nodes, func(node rpc.Peer) {
-		_, err := rpc.CallOnce(ctx, j.rpc, node, worker.Hold, worker.HoldRequest{Instant: taken.InstantID, Limit: limit}, worker.MaxHold)
+		_, err := rpc.Call(ctx, j.rpc, node, worker.Hold, worker.HoldRequest{Instant: taken.InstantID, Limit: limit}, worker.MaxHold)
 		counts := roll.Answer() && err == nil
 		<-roll.Closed()
 		at := time.Now().UTC()
-		report, err := rpc.CallOnce(context.WithoutCancel(ctx), j.rpc, node, worker.EndHold, taken.InstantID, pingTimeout)
+		report, err := rpc.Call(context.WithoutCancel(ctx), j.rpc, node, worker.EndHold, taken.InstantID, pingTimeout)
 		if counts && err == nil {
 			mu.Lock()
 			defer mu.Unlock()

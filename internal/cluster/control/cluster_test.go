@@ -169,7 +169,8 @@ func TestVerifyFindsAStrayKeyAndAMissingNode(t *testing.T) {
 	}
 }
 
-func TestACancelledMoveIsInTheHistory(t *testing.T) {
+// startSlowMove returns a range as it was before its move, which will last for minutes.
+func startSlowMove(t *testing.T) (*cluster, api.Range) {
 	c := start(t, 4, 1)
 	c.must(c.admin.PauseMoves(c.ctx, true))
 	db, err := client.Dial(c.ctx, c.Addrs())
@@ -184,6 +185,11 @@ func TestACancelledMoveIsInTheHistory(t *testing.T) {
 	if moves, err := c.admin.Moves(c.ctx); err != nil || !slices.ContainsFunc(moves.Moves, func(m api.Move) bool { return m.Range == r.ID }) {
 		t.Fatalf("moves: %+v, %v", moves, err)
 	}
+	return c, r
+}
+
+func TestACancelledMoveIsInTheHistory(t *testing.T) {
+	c, r := startSlowMove(t)
 	c.must(c.admin.CancelMove(c.ctx, r.ID))
 	c.await("counted", func(s api.Status) bool { return s.Moves.Abandoned == 1 })
 	events, err := c.admin.Events(c.ctx, api.EventQuery{Range: r.ID, Limit: 1})

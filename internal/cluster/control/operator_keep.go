@@ -56,7 +56,7 @@ func (s *splitter) keepRound(ctx context.Context, keys []string) []string {
 	for leader, boundaries := range asks {
 		leaders.Go(func() {
 			for some := range slices.Chunk(boundaries, keysPerCall) {
-				answer, err := rpc.CallOnce(ctx, s.agent.rpc, s.agent.peer(leader), callKeep, some, splitCallTimeout)
+				answer, err := rpc.Call(ctx, s.agent.rpc, s.agent.peer(leader), callKeep, some, splitCallTimeout)
 				if err != nil {
 					return
 				}

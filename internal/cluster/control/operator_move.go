@@ -178,7 +178,7 @@ func (o *Operator) CancelMove(ctx context.Context, id ranges.RangeID) error {
 		if d.Move.Target != target || d.NextStep() != ranges.EnterJoint {
 			return nil, api.Errorf(api.Refused, "too late: the new replica of %v already votes; move it back with `drover move`", id)
 		}
-		return &placement.Operation{Kind: placement.Cancel, Range: id}, nil
+		return &placement.Operation{Kind: placement.Cancel, Range: id, Generation: d.Generation}, nil
 	})
 	if err != nil {
 		return err

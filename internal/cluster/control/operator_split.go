@@ -235,7 +235,7 @@ func paceSplits(keys int, took time.Duration) (most int, rest time.Duration) {
 
 // send reports whether the leader answered.
 func (s *splitter) send(ctx context.Context, leader ranges.NodeID, splits []rangeSplit) bool {
-	result, err := rpc.CallOnce(ctx, s.agent.rpc, s.agent.peer(leader), callSplit, splits, splitCallTimeout)
+	result, err := rpc.Call(ctx, s.agent.rpc, s.agent.peer(leader), callSplit, splits, splitCallTimeout)
 	for _, route := range result.routes {
 		s.agent.rangeMap.Merge(route)
 	}

@@ -36,7 +36,7 @@ func (o *Operator) Superseded(ctx context.Context, node ranges.NodeID, compare b
 		o.runChecks(ctx, checks)
 		before := len(proved)
 		for _, k := range checks {
-			if len(k.sums) >= 2 && k.mismatch() == "" {
+			if len(k.sums) >= 2 && k.agree() {
 				proved[k.Desc.ID] = true
 			}
 		}

@@ -2,8 +2,8 @@
 // planner's node, and their encoding. It does no I/O.
 //
 // A node sends only what changed since its last report was acknowledged, so an idle one sends the
-// same few bytes whatever it holds. Everything in a report can safely be applied twice, except for
-// its events. A node must report at least once in each Interval, and send again what was not
+// same few bytes whatever it holds. Everything in a report can safely be applied twice, given its
+// Numbers. A node must report at least once in each Interval, and send again what was not
 // acknowledged.
 package report
 
@@ -51,6 +51,15 @@ type Report struct {
 	// The version of the node's member list, and how far it has read the coordinator's range map.
 	MemberList uint64
 	RangeMap   rangemap.Cursor
+
+	Numbers Numbers
+}
+
+// Numbers let the planner count once the events and vitals that it is sent twice. Each counts from 1 within a Run.
+// Both are zero before version.NumberedReports.
+type Numbers struct {
+	FirstEvent uint64 // That of Events[0]. The others follow it.
+	Vitals     uint64
 }
 
 // A Load is what a node reports of one of its replicas. If Leads is false, only Range is set.
@@ -131,7 +140,11 @@ func (r *Report) Append(b []byte) []byte {
 	if r.Vitals != nil {
 		b = r.Vitals.append(b)
 	}
-	return r.RangeMap.Append(codec.AppendUint(b, r.MemberList))
+	b = r.RangeMap.Append(codec.AppendUint(b, r.MemberList))
+	if r.Numbers == (Numbers{}) {
+		return b
+	}
+	return codec.AppendUint(codec.AppendUint(b, r.Numbers.FirstEvent), r.Numbers.Vitals)
 }
 
 // Read reads r from in.
@@ -151,6 +164,9 @@ func (r *Report) Read(in *codec.Reader) {
 		r.Vitals = readVitals(in)
 	}
 	r.MemberList, r.RangeMap = codec.Uint[uint64](in), rangemap.ReadCursor(in)
+	if in.More() {
+		r.Numbers = Numbers{FirstEvent: codec.Uint[uint64](in), Vitals: codec.Uint[uint64](in)}
+	}
 }
 
 // Append appends r's encoding to b.

@@ -12,7 +12,7 @@ import (
 
 func sample() Report {
 	return Report{
-		Node: 3, Run: 1 << 60, Surveyed: 5, Backlog: true, MemberList: 9,
+		Node: 3, Run: 1 << 60, Surveyed: 5, Backlog: true, MemberList: 9, Numbers: Numbers{FirstEvent: 300, Vitals: 2},
 		Routes: []ranges.Route{{Desc: ranges.InitialDescriptor(2, 1, 2, 3), Leader: 3, Term: 4}},
 		Loads:  []Load{{Range: 2, Leads: true, Bytes: 10, WritesPerS: 1.25, ReadsPerS: 7, Stuck: "why"}, {Range: 8}},
 		Events: []api.Event{{Kind: api.EventMoveDone, Range: 2, From: 1, To: 4, Reason: "because"}},

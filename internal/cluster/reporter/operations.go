@@ -3,6 +3,7 @@ package reporter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -28,7 +29,7 @@ func (rp *Reporter) Execute(ctx context.Context, ops []placement.Operation) ([]s
 		case o.Kind == placement.Merge:
 			err = rp.mergeLeft(s, o.Range)
 		case o.Kind == placement.Cancel:
-			err = s.CancelMove(o.Range)
+			err = cancelMove(s, o)
 		default:
 			err = errors.New("this version does not know such an operation")
 		}
@@ -40,6 +41,14 @@ func (rp *Reporter) Execute(ctx context.Context, ops []placement.Operation) ([]s
 		return nil, err
 	}
 	return refusals, nil
+}
+
+// cancelMove refuses an operation that was meant for an earlier move. One from an operator's node of 0.4.0 has no generation.
+func cancelMove(s *store.Store, o placement.Operation) error {
+	if own, here := s.Status(o.Range); here && o.Generation != 0 && o.Generation != own.Desc.Generation {
+		return fmt.Errorf("%v is at generation %d, not %d", o.Range, own.Desc.Generation, o.Generation)
+	}
+	return s.CancelMove(o.Range)
 }
 
 func (rp *Reporter) mergeLeft(s *store.Store, id ranges.RangeID) error {

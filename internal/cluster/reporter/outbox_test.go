@@ -130,3 +130,18 @@ func TestReportsGrowAgainWhenEveryAnswerIsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsSentAgainKeepsItsNumber(t *testing.T) {
+	var o outbox
+	o.init(func() {})
+	o.add(update{events: make([]api.Event, 2), vitals: new(report.Vitals)})
+	lost, _ := o.take()
+	o.add(update{events: make([]api.Event, 1)})
+	o.putBack(&lost)
+	again, through := o.take()
+	o.done(&again, through)
+	o.add(update{events: make([]api.Event, 1), vitals: new(report.Vitals)})
+	if next, _ := o.take(); again.Numbers != lost.Numbers || next.Numbers != (report.Numbers{FirstEvent: 4, Vitals: 2}) {
+		t.Errorf("the numbers are %v, %v and %v", lost.Numbers, again.Numbers, next.Numbers)
+	}
+}

@@ -154,14 +154,15 @@ func TestATryThatWasHeldUpIsRefusedAfterItsRepeat(t *testing.T) {
 	}
 }
 
-func TestCallOnceTakesADetourButIsNeverRepeated(t *testing.T) {
+func TestACallThatIsNeverRepeatedStillTakesADetour(t *testing.T) {
 	m := newMesh(t)
+	m.nodes[1].OnRepeat(map[string]Repeat{string(callCount): NeverRepeated, string(callWho): NeverRepeated})
 	m.breakAtFirstCount(true)
-	if count, err := CallOnce(t.Context(), m.nodes[1], m.peers[4], callCount, None{}, time.Minute); err == nil {
+	if count, err := Call(t.Context(), m.nodes[1], m.peers[4], callCount, None{}, time.Minute); err == nil {
 		t.Fatalf("the answer was lost, and yet the call returned %d", count)
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if _, err := CallOnce(t.Context(), m.nodes[1], m.peers[4], callWho, None{}, time.Minute); err == nil {
+		if _, err := Call(t.Context(), m.nodes[1], m.peers[4], callWho, None{}, time.Minute); err == nil {
 			return
 		} else if time.Now().After(deadline) {
 			t.Fatal(err)
