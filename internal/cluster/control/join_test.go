@@ -14,9 +14,13 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/virtual"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api/memhttp"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/net/certs"
 )
 
 func TestInitWaitsForAListedNodeThatIsStillStarting(t *testing.T) {
@@ -135,4 +139,48 @@ func TestInitWaitsForAPeerThatIsSlowToDialAgain(t *testing.T) {
 			t.Errorf("the peer dials again: %v; init got %v", again, err)
 		}
 	}
+}
+
+func TestAnEmptyNodeThatHearsOfTwoClustersJoinsNeither(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		var network memhttp.Network
+		var asked atomic.Uint64 // The cluster that was last asked to take the node.
+		var oursSilent, otherWiped atomic.Bool
+		for addr, cluster := range map[string]wire.ClusterID{"ours:7400": 7, "other:7400": 9} {
+			member := rpc.NewNode(nil)
+			rpc.Handle(member, callHello, func(context.Context, coordinator.Greeting) (coordinator.Hello, error) {
+				if cluster == 7 && oursSilent.Load() {
+					return coordinator.Hello{}, errors.New("away")
+				} else if cluster == 9 && otherWiped.Load() {
+					return coordinator.Hello{Token: 5}, nil
+				}
+				return coordinator.Hello{Cluster: cluster, Node: 1, Token: 5, Version: version.Binary, Revision: version.Formats, ClusterVersion: version.Binary}, nil
+			})
+			rpc.Handle(member, callRevoked, func(context.Context, rpc.None) ([]certs.Revoked, error) { return nil, nil })
+			rpc.Handle(member, callRelayJoin, func(context.Context, coordinator.JoinRequest) (*membership.List, error) {
+				asked.Store(uint64(cluster))
+				return membership.Alone(cluster, membership.Member{ID: 1, Token: 5}), nil
+			})
+			network.Serve(t, addr, member)
+		}
+		a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Join: []string{"ours:7400", "other:7400"}, Dial: network.Dial})
+		defer a.rpc.Close()
+		for _, silent := range []bool{false, true} {
+			oursSilent.Store(silent)
+			_, err := a.tryJoin(t.Context(), JoinRequest{Token: 1})
+			for _, want := range []string{"ours:7400 is in cluster " + wire.ClusterID(7).String(), "other:7400 is in cluster " + wire.ClusterID(9).String()} {
+				if asked.Load() != 0 || err == nil || !strings.Contains(err.Error(), want) {
+					t.Fatalf("it asked cluster %d, and says: %v", asked.Load(), err)
+				}
+			}
+		}
+		oursSilent.Store(false)
+		if _, err := a.tryJoin(t.Context(), JoinRequest{Token: 1, Cluster: 9}); err != nil || asked.Load() != 9 {
+			t.Errorf("a node that knows its cluster asked %d: %v", asked.Load(), err)
+		}
+		otherWiped.Store(true)
+		if _, err := a.tryJoin(t.Context(), JoinRequest{Token: 1}); err != nil || asked.Load() != 7 {
+			t.Errorf("with one cluster left it asked %d: %v", asked.Load(), err)
+		}
+	})
 }
