@@ -78,13 +78,45 @@ func TestDirectoryFollowsNoLinkOutOfItself(t *testing.T) {
 	}
 }
 
-func TestS3(t *testing.T) {
+// useS3 starts a server. Its key is in the environment, so no other source of credentials is asked.
+func useS3(t *testing.T) *s3test.Server {
 	server := s3test.Start(t)
 	for _, variable := range server.Env("tester") {
 		name, value, _ := strings.Cut(variable, "=")
 		t.Setenv(name, value)
 	}
 	s3Client = newS3Client // The shared one may be that of an earlier run.
+	return server
+}
+
+func TestAConditionalPutToS3ReplacesNoFile(t *testing.T) {
+	server := useS3(t)
+	b := open("s3://" + s3test.Bucket)
+	putOnce := func(name, text string) error {
+		c := content(text)
+		c.Once = true
+		return b.Put(t.Context(), name, c)
+	}
+	for status, lacksConditions := range map[int]bool{http.StatusForbidden: false, http.StatusBadRequest: false, http.StatusNotFound: false, http.StatusNotImplemented: true} {
+		old, fresh := fmt.Sprint("old", status), fmt.Sprint("new", status)
+		server.Intercept(nil)
+		must(0, putOnce(old, "first"))
+		server.Intercept(func(r *http.Request, _ string) int {
+			if r.Header.Get("If-None-Match") != "" {
+				return status
+			}
+			return 0
+		})
+		replaced, created := putOnce(old, "the second"), putOnce(fresh, "first")
+		sizes := must(b.List(t.Context()))
+		if _, stored := sizes[fresh]; sizes[old] != 5 || replaced == nil || errors.Is(replaced, fs.ErrExist) != lacksConditions || stored != lacksConditions || (created == nil) != stored {
+			t.Errorf("after status %d the file has %d bytes (%v), and a new one gave %v", status, sizes[old], replaced, created)
+		}
+	}
+}
+
+func TestS3(t *testing.T) {
+	server := useS3(t)
 	conforms(t, "s3://"+s3test.Bucket+"/new/backup")
 
 	for status, temporary := range map[int]bool{http.StatusForbidden: false, http.StatusServiceUnavailable: true} {
