@@ -1,11 +1,11 @@
 # A range whose only copy is damaged is not listed, or is blamed on a recovery
 
-Status: open.
-
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** `ranges --unavailable` lists nothing for a damaged only copy. After any earlier recovery it shows as "no range since a recovery", as in 0.3.0.
+**How it showed.** `ranges --unavailable` listed nothing for a damaged only copy. After any earlier recovery it showed as "no range since a recovery".
 
-**Cause.** `Coordinator.gaps` assumes that only a recovery leaves keys without a reported range, and tests just `Bar.Recovery != 0`. No fix was tried.
+**Cause.** `Coordinator.gaps` assumed that only a recovery leaves keys without a reported range. So did `noteSplit`, and the operator's node, which did not ask for the gaps before a recovery.
 
-**Test.** `TestKeysThatNobodyReportsAreListedWithoutARecovery` is expected to fail. It shows the missing line, not the wrong words.
+**Fix.** All three conditions are gone, and such keys are listed with "no usable copy". Dropping the first alone passes the test, but the command would still list nothing, and every split would show as a gap until its parts were reported.
+
+**Test.** `TestKeysThatNobodyReportsAreListedWithoutARecovery` failed before.

@@ -221,7 +221,7 @@ type Damage struct {
 
 // A Range is one range, as its leader last reported it.
 type Range struct {
-	ID         ranges.RangeID    `json:"id"` // Zero for keys that a recovery has left without a range.
+	ID         ranges.RangeID    `json:"id"` // Zero for keys of which no node reports a range.
 	Start      Key               `json:"start"`
 	End        Key               `json:"end"` // Empty for no bound.
 	Generation ranges.Generation `json:"generation"`

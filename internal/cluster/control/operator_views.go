@@ -46,21 +46,20 @@ func (o *Operator) Ranges(ctx context.Context, q api.RangeQuery) ([]api.Range, e
 			list[i-1].End = list[i].Start // Its report is older than the split.
 		}
 	}
-	// Before a recovery there are no gaps, and the planner may be too old to be asked.
-	if members := o.agent.MemberList(); q.Unavailable && members != nil && members.Bar.Recovery > 0 {
+	if q.Unavailable && !alone {
 		return o.addGaps(ctx, q, list)
 	}
 	return list, nil
 }
 
-// addGaps adds to list the keys that a recovery has left without a range.
+// addGaps adds to list the keys of which no node reports a range.
 func (o *Operator) addGaps(ctx context.Context, q api.RangeQuery, list []api.Range) ([]api.Range, error) {
 	gaps, err := onPlanner(ctx, o.agent, callGaps, q)
 	if err != nil && !errors.Is(err, errNoPlanner) {
 		return nil, err
 	}
 	for _, gap := range gaps {
-		list = append(list, api.Range{Start: gap.Start, End: gap.End, Replicas: []api.Replica{}, Unavailable: "no range since a recovery"})
+		list = append(list, api.Range{Start: gap.Start, End: gap.End, Replicas: []api.Replica{}, Unavailable: "no usable copy"})
 	}
 	slices.SortFunc(list, func(a, b api.Range) int { return cmp.Compare(a.Start, b.Start) })
 	if q.Limit > 0 {

@@ -16,11 +16,8 @@ type splitOff struct {
 	at   clock.Time
 }
 
-// noteSplit must precede the planner's learning of d. Only a recovery leaves keys without a range.
+// noteSplit must precede the planner's learning of d.
 func (c *Coordinator) noteSplit(now clock.Time, d *ranges.Descriptor) {
-	if c.memberList.Bar.Recovery == 0 {
-		return
-	}
 	if was, known := c.planner.Report(d.ID); known && was.Desc.Generation < d.Generation && was.Desc.Span != d.Span {
 		for len(c.splits) > 0 && now.Sub(c.splits[0].at) >= health.Limit {
 			c.splits = c.splits[1:]
@@ -29,9 +26,9 @@ func (c *Coordinator) noteSplit(now clock.Time, d *ranges.Descriptor) {
 	}
 }
 
-// gaps returns the keys that a recovery has left without a range.
+// gaps returns the keys of which no node reports a range, as when its only copy is damaged, or a recovery has not ended.
 func (c *Coordinator) gaps(now clock.Time) ranges.Spans {
-	if c.memberList.Bar.Recovery == 0 || c.planner.Complete() {
+	if c.planner.Complete() {
 		return nil
 	}
 	for _, m := range c.memberList.Members {
@@ -39,6 +36,7 @@ func (c *Coordinator) gaps(now clock.Time) ranges.Spans {
 			return nil // It may yet report them.
 		}
 	}
+	c.forgetMergedRanges(now) // The range map may be ahead of the planner.
 	var held []ranges.Span
 	for ids := range c.RangeMap.IDs("") {
 		for _, id := range ids {

@@ -8,7 +8,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestKeysThatNoRangeHoldsAreUnavailable(t *testing.T) {
@@ -37,9 +36,6 @@ func TestKeysThatNoRangeHoldsAreUnavailable(t *testing.T) {
 }
 
 func TestKeysThatNobodyReportsAreListedWithoutARecovery(t *testing.T) {
-	if knownbug.Expect(t, "damaged-only-copy-is-listed-wrongly", "no gap is listed") {
-		return
-	}
 	r := newRig(t)
 	parts, err := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3).Split([]string{"f", "m"}, 3)
 	r.must(err)
