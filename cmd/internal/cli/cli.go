@@ -44,7 +44,7 @@ func Main(root *cobra.Command) {
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
 		}
-		fmt.Fprintln(os.Stderr, root.Name()+":", strings.Join(strings.Fields(strings.TrimPrefix(err.Error(), "drover: ")), " "))
+		fmt.Fprintln(root.ErrOrStderr(), root.Name()+":", strings.Join(strings.Fields(strings.TrimPrefix(err.Error(), "drover: ")), " "))
 		os.Exit(1)
 	}
 }

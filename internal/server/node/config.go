@@ -34,6 +34,7 @@ type Config struct {
 	Insecure    bool           // Allows addresses beyond loopback without TLS.
 	BackupURLs  []string       // The places within which backups may be; empty for anywhere.
 	Log         *slog.Logger
+	LogQueue    *LogQueue // What Log writes to, if that is one.
 
 	Platform Platform
 }

@@ -36,6 +36,7 @@ func (h *storeHost) Collect(out chan<- prometheus.Metric) {
 	report("disk_size_bytes", "Size of the data disk.", disk.total)
 	report("disk_full", "Whether writes are refused for lack of room.", oneIf(disk.full))
 	report("memory_budget_bytes", "What --memory allows.", h.budget.total)
+	report("log_lines_lost_total", "Lines of the log that standard error did not take.", h.cfg.LogQueue.Lost())
 	report("requests_open", "Requests that the store has yet to answer.", h.loop.open.Load())
 	h.collectVersions(out)
 	h.collectClients(report)
