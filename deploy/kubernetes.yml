@@ -38,7 +38,7 @@ spec:
   replicas: 3
   serviceName: drover-nodes
   podManagementPolicy: Parallel # No node is ready without a majority.
-  minReadySeconds: 10 # Leaders return to a restarted node before the next one stops.
+  updateStrategy: {type: OnDelete} # The controller would replace a pod while another is down. docs/containers.md has the loop for that.
   selector:
     matchLabels: {app.kubernetes.io/name: drover}
   template:

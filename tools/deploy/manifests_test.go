@@ -109,6 +109,9 @@ func TestTheObjectsOfKubernetesFitTogether(t *testing.T) {
 	if m.set.Spec.ServiceName != m.nodes.Name || !m.nodes.Spec.PublishNotReadyAddresses || m.set.Spec.PodManagementPolicy != apps.ParallelPodManagement {
 		t.Error("pods that are not ready cannot find each other")
 	}
+	if m.set.Spec.UpdateStrategy.Type != apps.OnDeleteStatefulSetStrategyType {
+		t.Error("a rollout replaces a pod while one with a lower number is down")
+	}
 	mounted := map[string]string{}
 	for _, mount := range pod.Spec.Containers[0].VolumeMounts {
 		mounted[mount.MountPath] = mount.Name
