@@ -477,3 +477,18 @@ func TestTheSameInputsGiveTheSameOperations(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMoveIsCountedThatHasNowhereToGo(t *testing.T) {
+	for _, c := range []struct {
+		nodes   int
+		holders []ranges.NodeID
+		want    bool
+	}{{1, []ranges.NodeID{1}, false}, {2, []ranges.NodeID{1, 2}, false}, {2, []ranges.NodeID{1}, true}} {
+		m := newModel(t, 1)
+		m.join(c.nodes)
+		m.create(10, 0, on(c.holders...))
+		if got := m.Summary().Remaining; (got > 0) != c.want {
+			t.Errorf("with %d nodes and ranges on %v, %d moves remain before the first plan", c.nodes, c.holders, got)
+		}
+	}
+}
