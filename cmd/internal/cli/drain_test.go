@@ -1,8 +1,13 @@
 package cli
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/virtual"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
@@ -41,5 +46,31 @@ func TestADrainDoesNotVouchForAMachineWhoseOldDiskIsBack(t *testing.T) {
 		if waiting, err := drained(4)(s); waiting == "" && err == nil {
 			t.Errorf("the drain of n4 ends while n3 is %v", state)
 		}
+	}
+}
+
+type blockedCluster struct{ api.Cluster }
+
+func (blockedCluster) Moves(context.Context) (api.Moves, error) {
+	return api.Moves{Blocked: []string{"no room"}}, nil
+}
+
+func TestAWaitForADrainSaysOnceWhyItIsBlocked(t *testing.T) {
+	out, err := os.Create(filepath.Join(t.TempDir(), "out"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer out.Close()
+	defer func(real *os.File) { os.Stdout = real }(os.Stdout)
+	os.Stdout = out
+	virtual.Test(t, func(t *testing.T) {
+		pending := tellingWhyBlocked(t.Context(), blockedCluster{}, drained(1))
+		for range 60 {
+			_, _ = pending(api.Status{})
+			time.Sleep(time.Second)
+		}
+	})
+	if got, _ := os.ReadFile(out.Name()); string(got) != "Blocked: no room\n" {
+		t.Errorf("it printed %q", got)
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -191,7 +193,7 @@ func drainCommand() *cobra.Command {
 			return err
 		}
 		for _, id := range ids {
-			if err := awaitStatus(ctx, c, 0, drained(id)); err != nil {
+			if err := awaitStatus(ctx, c, 0, tellingWhyBlocked(ctx, c, drained(id))); err != nil {
 				return err
 			}
 			fmt.Fprintf(stdout, "%v is empty, and can be switched off.\n", id)
@@ -202,6 +204,27 @@ func drainCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&undo, "undo", false, "stop draining, and let the nodes take replicas again")
 	cmd.MarkFlagsMutuallyExclusive("wait", "undo")
 	return cmd
+}
+
+// tellingWhyBlocked adds to pending that it prints why no move can begin, whenever none has run for a while and that reason is new.
+func tellingWhyBlocked(ctx context.Context, c api.Cluster, pending func(api.Status) (string, error)) func(api.Status) (string, error) {
+	const patience = 5 * time.Second
+	since, told := time.Now(), ""
+	return func(s api.Status) (string, error) {
+		if s.Moves.Running > 0 {
+			since = time.Now()
+		} else if time.Since(since) > patience {
+			since = time.Now()
+			if moves, err := c.Moves(ctx); err == nil && len(moves.Blocked) > 0 && moves.Blocked[0] != told {
+				told = moves.Blocked[0]
+				if isTerminal(os.Stderr) {
+					fmt.Fprint(os.Stderr, clearLine)
+				}
+				fmt.Fprintln(stdout, "Blocked:", told)
+			}
+		}
+		return pending(s)
+	}
 }
 
 // markDraining starts or stops the nodes' drains, and says which it has done. It marks all at once, so that

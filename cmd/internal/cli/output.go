@@ -74,6 +74,8 @@ func printable(text string) string {
 
 func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
 
+const clearLine = "\r\x1b[K"
+
 // A spinner shows on stderr what a long wait is for. It prints nothing unless stderr is a
 // terminal, so a script that captures a failure gets one line.
 type spinner struct {
@@ -89,7 +91,6 @@ func startSpinner(text string) *spinner {
 
 func (s *spinner) run(text string) {
 	defer close(s.done)
-	const clearLine = "\r\x1b[K"
 	began, tick := time.Now(), time.NewTicker(250*time.Millisecond)
 	defer tick.Stop()
 	for open, drawn := true, false; open; {
