@@ -1,6 +1,6 @@
-# Outside `pipeline()`, phpredis misreads an unknown `EXEC`
+# Outside `pipeline()`, phpredis misread an unknown `EXEC`
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent test of libraries. 0.3.0 has it too.
 
@@ -19,4 +19,8 @@ A padded `QUEUED` cannot help, since each has been sent before `EXEC` comes.
 
 **What is mended.** [A loop with `WATCH` now throws before it repeats anything](phpredis-repeats-an-unknown-exec.md). That entry also shows that no reply can have `exec()` itself throw, without harm to another library.
 
-**Test.** `TestPhpredisThrowsAtAnUnknownExecOutsideAPipeline`, which is expected to fail.
+**Fix, in 0.5.0.** The padded error and the close had failed for one reason: only on the old connection did a read tell the outcome.
+Now [any read after the write's deadline does](../decisions/reads-after-a-deadline.md), and [the error waits for that deadline](unknown-comes-before-the-deadline.md).
+So `UNKNOWN` is sent as `TRYAGAIN` is, and the rule that spared it is deleted. In a study of 0.4.0 with that change, a loop threw in 5.3, 6.2 and 6.4 on real nodes. By its source, 6.2 may throw only at its next command.
+
+**Tests.** `TestPhpredisThrowsAtAnUnknownExecOutsideAPipeline`, and `TestAReadOnANewConnectionDoesNotPassAnUnknownWrite`, which replaces `TestAConnectionStaysOpenWhileItsWriteIsUndecided`.

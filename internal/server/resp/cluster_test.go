@@ -55,8 +55,8 @@ func TestARealCluster(t *testing.T) {
 	})
 }
 
-// Libraries connect again in silence, and a read on the new connection could pass the write.
-func TestAConnectionStaysOpenWhileItsWriteIsUndecided(t *testing.T) {
+// The node hangs up on what may be phpredis, and libraries connect again in silence.
+func TestAReadOnANewConnectionDoesNotPassAnUnknownWrite(t *testing.T) {
 	cluster := localtest.Start(t, localcluster.Options{Dir: localtest.MemoryDir(t)})
 	for attempt := range 12 { // The write is refused if it reaches no leader.
 		c, others := dial(t, cluster.Node(attempt%3).RESP), []int{(attempt + 1) % 3, (attempt + 2) % 3}
@@ -69,13 +69,25 @@ func TestAConnectionStaysOpenWhileItsWriteIsUndecided(t *testing.T) {
 		if undecided {
 			c.script("MULTI => OK\nGET a => QUEUED")
 			c.sendRaw(encode("EXEC"))
-			c.expect("-TRYAGAIN")
-			c.script("PING => PONG")
+			c.expect("-TRYAGAIN", "closed")
+			c = dial(t, cluster.Node(attempt%3).RESP)
+			c.send("GET a") // It comes before the write can commit.
 		}
 		for _, i := range others {
 			cluster.Node(i).Resume()
 		}
 		if undecided {
+			first := c.reply()
+			for ; first == "-TRYAGAIN"; first = c.reply() {
+				c.send("GET a")
+			}
+			c.eventually("SET b 1", func(reply string) bool { return reply == "OK" }) // The range has then applied all before it.
+			c.eventually("GET a", func(reply string) bool {
+				if reply != first && reply != "-TRYAGAIN" {
+					t.Fatalf("the key was read as %s, and then as %s", first, reply)
+				}
+				return reply == first
+			})
 			return
 		}
 	}

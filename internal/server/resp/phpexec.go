@@ -4,9 +4,9 @@ import "strings"
 
 // phpredis does not look for an error in the reply to EXEC. It waits for the items of an array, or returns false or an empty one,
 // on which programs start again. Nothing tells it from other clients that do not greet, so all get well-formed errors, in the usual time.
-// The replies are laid out so that phpredis throws. See journal/bugs/phpredis-waits-after-a-failed-exec.md and read-passes-an-unknown-exec.md.
+// The replies are laid out so that phpredis throws. See journal/bugs/phpredis-waits-after-a-failed-exec.md and phpredis-misreads-a-lone-unknown-exec.md.
 
-// No safe reply to EXEC has the library throw UNKNOWN. But it throws an error of WATCH, with which a program that starts again begins.
+// Within pipeline() the library throws no error of EXEC. But it throws an error of WATCH, with which a program that starts again begins.
 // See journal/bugs/phpredis-repeats-an-unknown-exec.md.
 const errEarlierExec = unknown + " an earlier EXEC of this connection may have been applied; read its keys before you repeat it"
 
@@ -37,17 +37,11 @@ func (c *command) hangsUp() bool {
 	return c.quirk == execOfPhpredis && surprisesPhpredis(c.errorText())
 }
 
-// mayHangUp reports whether the connection can safely end with c. Libraries connect again in silence: they would
-// send again what had come behind c, and their reads could pass a write that is undecided.
-func (p *pipeline) mayHangUp(c *command) bool {
-	return !c.undecided() && !p.keys.anyUndecided() && !p.isFollowed(c)
-}
-
 // answer adds the reply to c, unless the node has hung up. The lock must be held.
 func (p *pipeline) answer(c *command) {
 	if p.hungUp {
 		return
-	} else if c.hangsUp() && !p.mayHangUp(c) {
+	} else if c.hangsUp() && p.isFollowed(c) { // Libraries connect again in silence, and would send again what has come behind it.
 		c.quirk = 0
 	} else if c.hangsUp() {
 		p.hungUp, p.closed = true, true

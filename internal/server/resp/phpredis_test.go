@@ -113,10 +113,6 @@ func TestAWatchedExecThatIsSentInStepGetsItsOrdinaryError(t *testing.T) {
 		}
 		c.sendRaw(encode("EXEC"))
 		c.expect(want)
-		if err == router.ErrUnknown { // Only on this connection does a read tell the outcome.
-			c.script("PING => PONG")
-			continue
-		}
 		c.send("SET c 1")
 		c.expect("closed")
 		d.dial().script("GET c => nil")
@@ -213,13 +209,10 @@ func TestPhpredisDoesNotWaitAfterARefusedExec(t *testing.T) {
 
 func TestPhpredisThrowsAtAnUnknownExecOutsideAPipeline(t *testing.T) {
 	needPhpredis(t)
-	if knownbug.Expect(t, "phpredis-misreads-a-lone-unknown-exec", "it did not throw the error") {
-		return
-	}
 	wantPhpredisToThrowAtALoneExec(t, router.ErrUnknown, unknown)
 }
 
-// phpredis sends it so within pipeline(), and so does redis-py 4, which would connect again in silence, and read past the EXEC.
+// phpredis sends it so within pipeline(), and so do redis-py 4 and redis-rb.
 func TestATransactionThatComesAtOnceKeepsItsConnection(t *testing.T) {
 	for err, want := range map[error]string{nil: "[1 1]", router.ErrNotApplied: "-TRYAGAIN", router.ErrUnknown: "-UNKNOWN"} {
 		c := openFailingAtB(t, err).dial()

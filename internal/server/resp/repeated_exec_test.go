@@ -23,9 +23,15 @@ func TestOnlyWhoMayTakeAnUnknownExecForAConflictIsToldAtItsNextWatch(t *testing.
 		{"CLIENT SETINFO LIB-NAME redis-py", "EXEC", router.ErrUnknown, "OK"},
 	} {
 		c := openFailingAtB(t, test.err).dial()
-		for _, command := range []string{"WATCH a", test.before, "MULTI", "INCR b", test.exec, "UNWATCH", "GET c"} {
-			c.sendRaw(encode(strings.Fields(command)...))
-			c.reply()
+		for _, together := range [][]string{{"WATCH a"}, {test.before}, {"MULTI", "INCR b", test.exec}, {"UNWATCH"}, {"GET c"}} {
+			var request string
+			for _, command := range together {
+				request += encode(strings.Fields(command)...)
+			}
+			c.sendRaw(request)
+			for range together {
+				c.reply()
+			}
 		}
 		c.sendRaw(encode("WATCH", "c"))
 		if got := c.reply(); got != test.want {
