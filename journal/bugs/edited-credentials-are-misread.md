@@ -8,6 +8,9 @@
 
 **Fix.** A name must be one that `drover certs` would accept, which also covers `;` and `//`. Every file is read through `readFile`, which drops the marks.
 
-**Cost.** A hand-written account with other characters in its name is refused, and logged. A commented line is an error for `drover certs`, as other comments are. A file that is not valid UTF-8 keeps its marks.
+**Cost.** A hand-written account with other characters in its name is refused, and logged. A commented line is an error for `drover certs`, as other comments are.
+
+**A regression, fixed in 0.5.0.** To spare a binary `ca.crl`, a file that was not valid UTF-8 kept its marks. With the new check of names, one byte of Latin-1 in a marked `passwords` then locked out its first account.
+Now only that list is tried as binary, before its marks are dropped. `TestAMarkIsIgnoredInAFileThatIsNotAllUTF8` failed before.
 
 **Tests.** `TestAPasswordThatIsCommentedOutIsRefused` and `TestByteOrderMarksAreIgnored`.

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"maps"
 	"math/big"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,7 +54,7 @@ func (r *revocations) with(dir string) (revocations, error) {
 // readLists checks neither signatures nor dates. Whoever can write the file can also replace the authority beside it, and an old list is still true.
 func readLists(dir string) (lists []*x509.RevocationList, err error) {
 	path := filepath.Join(dir, revokedFile)
-	text, err := readFile(path)
+	text, err := os.ReadFile(path) // It may be binary.
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -62,6 +63,7 @@ func readLists(dir string) (lists []*x509.RevocationList, err error) {
 	if list, err := x509.ParseRevocationList(text); err == nil {
 		return append(lists, list), nil
 	}
+	text = unmarked(text)
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if list, err := x509.ParseRevocationList(block.Bytes); err == nil {
 			lists = append(lists, list)

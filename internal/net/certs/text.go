@@ -5,18 +5,16 @@ import (
 	"cmp"
 	"crypto/tls"
 	"os"
-	"unicode/utf8"
 )
 
 // readFile drops the byte-order marks that editors put before a text, and that joining files moves
-// into its middle. One would hide a PEM block, or change a name. Binary files stay as they are.
+// into its middle. One would hide a PEM block, or change a name. The text need not be UTF-8 throughout.
 func readFile(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
-	if err != nil || !utf8.Valid(data) {
-		return data, err
-	}
-	return bytes.ReplaceAll(data, []byte("\uFEFF"), nil), nil
+	return unmarked(data), err
 }
+
+func unmarked(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\uFEFF"), nil) }
 
 // readPair is tls.LoadX509KeyPair through readFile.
 func readPair(certPath, keyPath string) (tls.Certificate, error) {

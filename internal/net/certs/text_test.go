@@ -46,3 +46,19 @@ func TestByteOrderMarksAreIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkIsIgnoredInAFileThatIsNotAllUTF8(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir()))
+	dir := must(ca.Issue("n", Node, nil, Lifetime))
+	password := must(ca.SetPassword("shop", Admin))
+	for _, name := range []string{passwordsFile, caFile} {
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, []byte("\uFEFF"+string(must(os.ReadFile(path)))+"# caf\xe9\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		keys, err := Open(dir, nil)
+		if err != nil || keys.Login("shop", password).Role != Admin {
+			t.Fatalf("with such a %s, the first account cannot log in: %v", name, err)
+		}
+	}
+}
