@@ -104,7 +104,8 @@ func (c *call) refused(by target, resp *wire.Response, news bool) {
 	if resp.Code == wire.NotLeader && resp.Route != nil {
 		named = resp.Route.Leader
 	}
-	c.refuser = refuser{node: by.node.id, canForward: by.guess && !by.forward && named != 0 && named != by.node.id}
+	follows := by.guess && !by.forward && named != 0 && named != by.node.id
+	c.refuser = refuser{node: by.node.id, canForward: follows || by.forward && resp.RoomNeeded() > 0}
 	why := refusal{node: by.node.id, id: c.home.id, code: resp.Code, detail: resp.Detail}
 	if news {
 		c.hops = 0

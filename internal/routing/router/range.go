@@ -173,7 +173,7 @@ type target struct {
 // A refuser is the last node that refused an attempt of a call, or did not answer it.
 type refuser struct {
 	node       ranges.NodeID
-	canForward bool // It follows a leader, and was not asked to forward.
+	canForward bool // It follows a leader and was not asked to forward, or has relayed the leader's request for room.
 }
 
 // choose picks the leader if it can be reached, and otherwise the first replica in turn that can.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router/routertest"
 )
 
@@ -76,5 +78,26 @@ func TestANodeThatCannotReachALeaderAsksItsOwnReplicaLast(t *testing.T) {
 		time.Sleep(probeInterval)
 		mustDo(t, r, get("k"))
 		wantPath(t, c, "n3 n3*")
+	})
+}
+
+// Its own replica is next in turn, and would take half a second to find that it cannot reach the leader either.
+func TestARelayThatBringsARequestForRoomIsAskedAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		r.self = 2
+		c.Kill(1)
+		time.Sleep(probeInterval)
+		asked := false
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			if asked || !call.Request.Forward {
+				return false
+			}
+			asked = true
+			call.Answer(wire.NeedsRoom(1 << 20))
+			return true
+		})
+		mustDo(t, r, increment("k"))
+		wantPath(t, c, "n3 n3* n3*")
 	})
 }
