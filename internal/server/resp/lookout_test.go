@@ -101,6 +101,30 @@ func TestAClientThatHalfClosesIsServedWhileRepliesKeepComing(t *testing.T) {
 	})
 }
 
+// A FLUSH sees an undecided write only once its deadline has passed.
+func TestAScriptWhoseLoadIsInDoubtCannotOutliveALaterFlush(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var stored atomic.Int64 // The latest deadline of a put.
+		c := openRouted(t, func(call *transport.Call) {
+			switch req := &call.Request; {
+			case req.Op == wire.Put && stored.Swap(int64(req.Deadline)) == int64(req.Deadline):
+				call.Answer(wire.Response{Code: wire.Forgotten})
+			case req.Op == wire.Put:
+				call.Answer(wire.Response{Code: wire.Unknown})
+			default:
+				call.Answer(wire.Response{Code: map[bool]wire.Code{true: wire.No}[req.Op == wire.Get]})
+			}
+		}).dial()
+		c.script(loading("return 'in doubt'"))
+		for c.send("SCRIPT FLUSH"); c.reply() != "OK"; {
+			c.send("SCRIPT FLUSH")
+		}
+		if left := clock.Time(stored.Load()).Sub(clock.Now()); left > 0 {
+			t.Errorf("the script can be stored for %v after the flush", left)
+		}
+	})
+}
+
 // A read tells for good only after a write's deadline, and its program may read as soon as it has the error.
 func TestNoWriteEndsAsUnknownBeforeItsDeadline(t *testing.T) {
 	for name, fail := range map[string]func(*transport.Call){
