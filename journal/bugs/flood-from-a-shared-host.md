@@ -1,8 +1,6 @@
 # A large flood fails new clients on its own host, or if it overflows the kernel's queue
 
-Status: open.
-
-**Open.**
+Status: closed, as a stated limit.
 
 **How it shows.** With `--memory 128MiB`, thousands of unfinished handshakes from the valid clients' own host make some of those clients' new connections fail.
 A flood of more connections than `net.core.somaxconn` can keep out new clients of any host. Memory stays within its limit.
@@ -15,4 +13,5 @@ unfinished Redis handshakes, idle native and Redis connections, half-sent Redis 
 A node now answers no ClientHello whose client has gone. In 100 s of 8,192 unfinished handshakes at the Redis port, 2 of 36 tries at new Redis connections from the same host still failed, and none of 2,093 on kept ones. No design can tell those new ones from the flood.
 The unread gets failed nobody in two runs.
 
-**Test.** `TestAFloodOfHandshakesFailsNoClientOfItsHost`, which is expected to fail, and `TestUnreadRedisGetsFailNoSmallCommand`, which does now and then.
+**Closed in 0.5.0.** [An independent attempt to break the argument](../measurements/proofs-of-limits.md) failed for new connections. It does not cover those that had logged in, which [stay an open bug](flood-fails-a-logged-in-client.md).
+The test is now `TestAFloodOfHandshakesFailsOnlyNewConnectionsOfItsHost`.

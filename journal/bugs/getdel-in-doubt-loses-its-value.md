@@ -1,6 +1,6 @@
 # A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got
 
-Status: open.
+Status: closed, as a stated limit.
 
 No safe fix is possible within the time that a Redis command has: the proof is at the end. The same holds for `GETSET`, and `SET` with `GET`.
 
@@ -35,7 +35,7 @@ Both followers were paused for half a second longer than go-redis's default time
 | Waits | `TRYAGAIN`, which says that nothing applied. It had timed out, and sent the command again |
 
 So waiting turns a loss that is announced into a wrong answer, and was not kept. A node cannot know its client's timeout. A client could tell it, but that is a new command.
-`TestAGetDelThatOutlastsAnOutageReturnsItsValue` is expected to fail.
+`TestAGetDelThatOutlastsAnOutageReturnsItsValue` was expected to fail.
 
 **Reading first was tried.** Every value took the two steps of a long one, so that no delete is sent to a range that has not just committed. The two other nodes were paused for 3.5 s under 32 connections, three times for each load.
 
@@ -56,3 +56,7 @@ That needs a new format and a second commit for each such command, and was not b
 
 **The proof was checked, and holds** where a message is lost or late. One loss lay outside it, and is fixed: [a paused node dropped answers that it had](paused-node-drops-an-answer.md).
 We also weighed giving the value to the connection's next `GETDEL` of the key. That would be a stale read, since others may have seen the key missing before it was sent.
+
+**Closed in 0.5.0.** [An independent attempt to break the argument](../measurements/proofs-of-limits.md) failed too. A study of 0.4.0 tried the other replies on a stand-in server that learned the outcome after 8 s.
+After a wait, go-redis 9.24 and redis-rb returned nil with no error, as did redis-py 7.4 if it had a timeout. After a close, all those did, and ioredis 6.2. At `UNKNOWN` each raised it, but for redis-rb 5.4, which had given up after its default of 1 s.
+The second test is now `TestAGetDelThatOutlastsAnOutageLosesNoValueUnannounced`.

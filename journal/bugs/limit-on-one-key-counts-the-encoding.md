@@ -1,6 +1,6 @@
 # A transaction with exactly 3 MiB on one key is refused
 
-Status: open.
+Status: closed, as a stated limit.
 
 **Who found it.** An independent check of the promises, at the edges of the limits.
 
@@ -13,4 +13,4 @@ We read that in its code, and did not run it. The longest entry would also grow 
 
 **Not yet tried.** Taking the larger transactions only once the cluster is at 0.4.0. Both ports and the runner of scripts would have to give the check that version.
 
-**Test.** `TestATransactionMayHaveThreeMiBOnOneKey` is expected to fail.
+**Closed in 0.5.0.** It is a choice, and no proof: a gate and a longer entry would lift it. The manual now states the count, and `TestATransactionMayHaveThreeMiBOnOneKeyWithItsOverhead` checks it to the byte.

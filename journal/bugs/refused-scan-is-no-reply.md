@@ -1,6 +1,6 @@
 # A refused `SCAN` is a protocol error for `redis-cli` and redis-py 4
 
-Status: open.
+Status: closed, as a stated limit.
 
 **Who found it.** An independent check of the promises. The manual's exact rules admitted it, but it was not listed as a bug.
 
@@ -22,4 +22,4 @@ A scan that seems to have ended sends nothing more, so the error cannot be [put 
 An empty page with a cursor that libraries spell back differently could tell some apart, but `redis-cli SCAN 0` would get no error at all, and the true cursor would be lost.
 So the choice is between this bug and a scan that silently lacks keys.
 
-**Test.** `TestARefusedScanOfRedisCLIIsAnOrdinaryError`, which is expected to fail.
+**Closed in 0.5.0.** [An independent attempt to break the argument](../measurements/proofs-of-limits.md) failed. `TestARefusedScanOfRedisCLIGivesItsReason` checks what is promised.

@@ -1,8 +1,6 @@
 # A write that could not apply can end as unknown, and not as refused
 
-Status: open.
-
-**Open.**
+Status: closed, as a stated limit.
 
 **How it shows.** A write to a range without a majority ends as unknown if its node, or its client, is too busy to give or read the refusal in time. A write that is in doubt also ends so:
 - if its range's disks fill, or its range splits and the old one is down;
@@ -27,8 +25,10 @@ That does not help a write that has already been sent.
 
 **An old stamp.** While memory is short, a write in doubt also ends as unknown if it got its stamp from a leader whose entries had waited for over 6 s, and commit afterwards. [That is mended once they have committed](leader-that-cannot-apply-tells-an-old-clock.md).
 [Before then too](leader-that-cannot-commit-tells-an-old-clock.md), unless they advance the clock by over a minute, as in a range that was idle. A later stamp would be too far ahead if those entries were lost.
-`TestALongIdleLeaderThatCannotCommitDoesNotTellAnOldClock` shows it, and is expected to fail.
+`TestALongIdleLeaderThatCannotCommitCostsAWriteOnlyARefusal` shows it.
 
 **A late first heartbeat.** In seed 91053976 at `5e5ccad4`, a leader was paused for 15 s before it had heard one peer. The first heartbeat that it then read of that peer was 15 s old, and each of the 75 behind it looked like a stop of its own clock.
 It added that time to the age of a new write without a stamp. Memory was short, so the write was refused as forgotten, and since one answer had been lost it ended as unknown. A write with a stamp has no age, and is not affected.
 A real node must be paused between a peer's hello and its first heartbeat for that. No fix was built: those readings are just what a real stop gives, and to ignore that could apply a write twice.
+
+**Closed in 0.5.0.** The error is true, and [a read after the write's deadline now settles it](../decisions/reads-after-a-deadline.md). Only the silent node is proved; full disks and short memory are the priced choices above.

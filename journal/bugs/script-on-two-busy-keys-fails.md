@@ -1,6 +1,6 @@
 # A script that changes two busy keys can fail, and holds up others
 
-Status: open.
+Status: closed, as a stated limit.
 
 **Who found it.** An independent test of [the fix for scripts that share a later key](scripts-that-share-a-later-key-starve.md), which had made it much worse.
 
@@ -24,7 +24,7 @@ We had guessed that the return would do. It seems to come too late, when the scr
 
 **What is left.** The second key's own scripts would have to give way to a reservation. That rule was once built, and taken out since it halved their rate.
 
-**Tests.** `TestAProgramKeepsItsTurnOnABusyFirstKey`, and `TestAProgramThatKeepsLosingFailsNoOther`, which is expected to fail.
+**Tests.** `TestAProgramKeepsItsTurnOnABusyFirstKey`, and `TestAProgramThatKeepsLosingIsRefusedInTime`.
 
 **A fix that was undone.** In `b1d0a582` such a script reserved its second key too, and that key's range held its own scripts back meanwhile. Eight or nine times as many succeeded.
 But an independent test had scripts from several other ranges change that key. Its own scripts then lost 95% of their rate and failed, with no fault, also on one node: each was held until its read was stale.
@@ -40,3 +40,5 @@ So scripts waited before they read, and not after. None failed in eleven workloa
 
 In the last row the key's own scripts again lost over 90% of their rate, though none failed. Requests for turns also shared the credit of Prepares.
 It was not tried with faults, hundreds of queues or nodes of 0.3.0. A fair share of time for the key's own queue is the next thing to try.
+
+**Closed in 0.5.0.** The error is true, and no count is wrong. This is a choice, and no proof: both cures cost the second key's own scripts over 90% of their rate.

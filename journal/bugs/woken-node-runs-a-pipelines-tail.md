@@ -1,6 +1,6 @@
 # A node that wakes from a pause can run the tail of a long pipeline, over later writes
 
-Status: open.
+Status: closed, as a stated limit.
 
 **How it showed.** An independent test of the promises sent 4,000 `SET`s to a paused node, gave up after 5 s without closing, and wrote the same keys through another node.
 The first node woke, refused the head of the pipeline, and carried out its tail. At 5 Mbit/s that overwrote acknowledged values in 9 of 12 pipelines.
@@ -24,4 +24,8 @@ It would only narrow the bug, since a stalled link imitates the silence, and it 
 **Rejected, without building them.** Waiting for a longer silence: a lost segment imitates any. Counting the replies that the client has acknowledged: its kernel does that, also for a program that has given up.
 Closing at once: a client that still waits would lose the replies that tell it that nothing was applied.
 
-**Test.** `TestNoSilenceEndsAPauseForASocketThatMayHaveBeenFull`, which is expected to fail.
+**Closed in 0.5.0.** A tail that a link has held back has the same bytes as a new command, and a write without a reply may take effect at any later time.
+In a study of 0.4.0, at 5 Mbit/s, a client that gave up without closing had later writes overwritten in 24 of 24 pipelines. Redis 7.0 did the same, 24 of 24.
+
+A client that closed had it in 0 of 72, so we meant to promise safety for those. That was a wrong guess. [An independent check](../measurements/proofs-of-limits.md) held up six `SET`s on a link, with no pause at all. Their clients closed, and wrote anew through another node. All six were overwritten, since a closed socket's kernel still sends its data ahead of the close.
+So the manual promises nothing for a command that got no reply. `TestAPauseRefusesOnlyWhatHadReachedTheNode` checks what it does promise.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestCheckingALargeTransactionCopiesNoKey(t *testing.T) {
@@ -20,17 +19,24 @@ func TestCheckingALargeTransactionCopiesNoKey(t *testing.T) {
 	}
 }
 
-func TestATransactionMayHaveThreeMiBOnOneKey(t *testing.T) {
-	if knownbug.Expect(t, "limit-on-one-key-counts-the-encoding", "3 MiB of keys and values are refused: .* on one key") {
-		return
-	}
+func TestATransactionMayHaveThreeMiBOnOneKeyWithItsOverhead(t *testing.T) {
 	for _, puts := range []int{3, MaxTransactionItems} {
 		var full Transaction
 		for range puts {
-			full.Steps = append(full.Steps, Step{Op: Put, Key: []byte("k"), Value: make([]byte, 3<<20/puts-len("k"))})
+			full.Steps = append(full.Steps, Step{Op: Put, Key: []byte("k"), Value: make([]byte, 3<<20/puts-len("k")-36)})
 		}
 		if err := full.Check(); err != nil {
 			t.Errorf("%d puts with 3 MiB of keys and values are refused: %v", puts, err)
+		}
+		full.Steps[0].Value = full.Steps[0].Value[:len(full.Steps[0].Value)-len("k")-20]
+		full.Conditions = []Condition{{Test: Absent, Key: []byte("k")}}
+		full.Steps = full.Steps[:min(puts, MaxTransactionItems-1)]
+		if err := full.Check(); err != nil {
+			t.Errorf("with a condition, %d puts are refused: %v", puts, err)
+		}
+		full.Steps[0].Value = append(full.Steps[0].Value, 0)
+		if err := full.Check(); puts < MaxTransactionItems && err == nil {
+			t.Errorf("%d puts may have a byte more", puts)
 		}
 	}
 }

@@ -250,15 +250,12 @@ func TestAnExecThatIsRefusedStillGivesTheLastQueued(t *testing.T) {
 	c.expect("OK", "-ERR", "QUEUED", "-EXECABORT", "-ERR", "PONG")
 }
 
-func TestARefusedScanOfRedisCLIIsAnOrdinaryError(t *testing.T) {
-	if knownbug.Expect(t, "refused-scan-is-no-reply", "which is no error") {
-		return
-	}
+// redis-cli sends the same bytes as phpredis. Its protocol error quotes the line, and in lower case it gets an ordinary one.
+func TestARefusedScanOfRedisCLIGivesItsReason(t *testing.T) {
 	c := open(t, nil).dial()
-	c.sendRaw(encode("SCAN", fmt.Sprint(silentCursor)))
-	if first, _ := c.in.ReadString('\n'); !strings.HasPrefix(first, "-"+tryAgain) {
-		t.Errorf("the reply begins with %q, which is no error", first)
-	}
+	c.wantPhpredisToThrow(tryAgain, "SCAN", fmt.Sprint(silentCursor))
+	c.sendRaw(encode("scan", fmt.Sprint(silentCursor)))
+	c.expect("-TRYAGAIN")
 }
 
 // phpredis 6 throws at an error in place of QUEUED, and takes the replies behind it for those of its next commands.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/routing/router"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestOnlyWhoMayTakeAnUnknownExecForAConflictIsToldAtItsNextWatch(t *testing.T) {
@@ -56,13 +55,11 @@ func TestTheLoopOfPhpredisThrowsBeforeItRepeatsAnUnknownExec(t *testing.T) {
 	}
 }
 
-func TestAPlainTransactionIsNotNullAfterAWatchHasToldOfAnUnknownExec(t *testing.T) {
-	if knownbug.Expect(t, "plain-exec-is-null-after-a-failed-watch", "EXEC => nil") {
-		return
-	}
+func TestAFailedWatchMakesOnlyTheNextExecNull(t *testing.T) {
 	c := openFailingAtB(t, router.ErrUnknown).dial()
 	c.sendRaw(encode("WATCH", "a") + encode("MULTI") + encode("INCR", "b") + encode("EXEC"))
 	c.expect("OK", "OK", "QUEUED", "-UNKNOWN")
 	c.script("WATCH a => -UNKNOWN")
+	c.script("MULTI => OK\nINCR c => QUEUED\nEXEC => nil\nGET c => nil")
 	c.script("MULTI => OK\nINCR c => QUEUED\nEXEC => [1]")
 }

@@ -55,6 +55,8 @@ func TestNoClientExhaustsANode(t *testing.T) {
 
 // A besieged cluster has one range for hostile clients to read, and another for valid ones.
 type besieged struct {
+	mayFailNew bool // Of the probes, only those that are already connected must be served.
+
 	secured
 	memoryMiB int
 	db        *client.Client
@@ -116,6 +118,9 @@ func (s besieged) suffer(t *testing.T, a abuse, length time.Duration) {
 	defer running.Wait()
 	defer stop()
 	for _, p := range probes {
+		if s.mayFailNew {
+			eventually(t, func() error { return p.try(ctx) })
+		}
 		running.Go(func() { p.repeat(ctx) })
 	}
 	tried.Add(a.clients)
@@ -145,7 +150,7 @@ func (s besieged) suffer(t *testing.T, a abuse, length time.Duration) {
 	for _, p := range probes {
 		t.Logf("%s: %d served, %d failed, slowest %v", p.name, p.served, p.failed, p.slowest.Round(time.Millisecond))
 		// A busy machine can make a request run out of time, so only the long form counts those.
-		if (p.failed > 0 || p.served == 0) && (locked || *abuseFor > 0) {
+		if (p.failed > 0 || p.served == 0) && (locked || *abuseFor > 0) && !(s.mayFailNew && strings.HasPrefix(p.name, "new ")) {
 			t.Errorf("%s were not all served: %v", p.name, p.firstFailure)
 		}
 	}

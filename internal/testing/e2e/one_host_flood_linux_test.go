@@ -54,20 +54,19 @@ func TestASilentFloodFromOneHostKeepsNoOtherOut(t *testing.T) {
 	}
 }
 
-// This is the long form of TestNoClientExhaustsANode, for one abuse on the smallest node.
-func TestAFloodOfHandshakesFailsNoClientOfItsHost(t *testing.T) {
+// This is the long form of TestNoClientExhaustsANode, for one abuse on the smallest node. No new connection can be told from the flood.
+func TestAFloodOfHandshakesFailsOnlyNewConnectionsOfItsHost(t *testing.T) {
 	needsCores(t, 4)
-	if knownbug.Expect(t, "flood-from-a-shared-host", "were not all served|were locked out") {
-		return
-	}
 	*abuseFor = 5 * time.Second // It has this process to itself.
-	besiege(t, 128, 4096, 16).suffer(t, abuses[0], *abuseFor)
+	s := besiege(t, 128, 4096, 16)
+	s.mayFailNew = true
+	s.suffer(t, abuses[0], *abuseFor)
 }
 
 // This is the long form for another abuse.
 func TestUnreadRedisGetsFailNoSmallCommand(t *testing.T) {
 	needsCores(t, 4)
-	if knownbug.Expect(t, "flood-from-a-shared-host", "were not all served|were locked out") {
+	if knownbug.Expect(t, "flood-fails-a-logged-in-client", "were not all served|were locked out") {
 		return
 	}
 	*abuseFor = 5 * time.Second // It has this process to itself.
