@@ -14,3 +14,6 @@ Other libraries, which send the same bytes, would then send the whole pipeline a
 **What is mended.** [A loop with `WATCH` now throws before it repeats anything](phpredis-repeats-an-unknown-exec.md). That entry also shows that no reply can have `exec()` itself throw, without harm to another library.
 
 **Tests.** `TestPhpredisItselfThrowsAtAnUnknownExec` and `TestPhpredisThrowsAtAnUnknownExecAmidAPipeline`, which are expected to fail.
+
+**The proof that no reply can mend it has fallen.** It needed each library to stay on its connection, since only there did a read tell the outcome. [Now any read does](../decisions/reads-after-a-deadline.md), so the I/O error that undid the padded `QUEUED` does no harm.
+[An independent check](../measurements/proofs-of-limits.md) saw 5.3.7 throw with it, and stay in step. It is one more rule for one library, and redis-rb 5, which resends after an I/O error and does not greet, has not been tried with it.
