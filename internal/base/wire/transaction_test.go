@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
 )
 
 func TestCheckingALargeTransactionCopiesNoKey(t *testing.T) {
