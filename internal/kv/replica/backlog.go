@@ -35,9 +35,10 @@ func (s *raftStorage) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 	if len(b.reading) > len(l.Followers) || slices.Contains(b.reading, fetch.First) {
 		return nil, raft.ErrCompacted // The follower's next Raft heartbeat brings us back.
 	}
-	b.reading = append(b.reading, fetch.First)
+	b.reading, l.ReadsBacklog = append(b.reading, fetch.First), true
 	r.env.ReadBacklog(l.asker(fetch.First), fetch.Do, func() {
 		b.reading = slices.DeleteFunc(b.reading, func(i ranges.Index) bool { return i == fetch.First })
+		l.ReadsBacklog = len(b.reading) > 0
 		entries, err := r.Log.FinishFetch(fetch)
 		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {
 			panic(fmt.Errorf("%w: %w", ErrUnreadable, err))

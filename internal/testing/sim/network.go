@@ -77,8 +77,17 @@ func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 	c.net.send(p.id, to, m)
 }
 
-// Unsent implements store.Env. The simulated network takes everything at once.
-func (p *process) Unsent(ranges.NodeID) int { return 0 }
+// Unsent implements store.Env. A link takes everything at once, unless it is throttled.
+func (p *process) Unsent(to ranges.NodeID) int {
+	if int(to) > len(p.c.nodes) {
+		return 0
+	}
+	l := &p.c.net.links[p.id][to]
+	if l.bulkPerKiB == 0 {
+		return 0
+	}
+	return int(max(l.bulkTail-p.c.now, 0)/l.bulkPerKiB) << 10
+}
 
 // Narrow implements store.Env.
 func (p *process) Narrow(to ranges.NodeID, narrow bool) { p.narrow[to] = narrow }

@@ -67,10 +67,11 @@ func (j *Judge) Ignores(f *view.Follower) bool {
 
 // overtaken reports whether f has long owed the acknowledgement of an append, while probes that left well
 // after it were answered at once. They wait in the same queues, so no overload explains that, and
-// it makes no difference that earlier appends still trickle through.
+// it makes no difference that earlier appends still trickle through. Bulk has a queue of its own, which is waited for if no other leader would help.
 func (j *Judge) overtaken(f *view.Follower) bool {
 	now := j.Now()
-	return j.voter(f).inFlight.Waited(now) >= IgnoredAfter && f.Peer.PromptFor(now.Add(-IgnoredAfter)) >= IgnoredAfter/4
+	return j.voter(f).inFlight.Waited(now) >= IgnoredAfter && f.Peer.PromptFor(now.Add(-IgnoredAfter)) >= IgnoredAfter/4 &&
+		!(f.Match < f.BulkThrough && j.onlySourceOf(f))
 }
 
 // mute reports whether f's disk has stalled, or f has acknowledged nothing for a while, whatever the cause.
