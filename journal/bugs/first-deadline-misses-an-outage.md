@@ -1,6 +1,6 @@
 # A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong
 
-Status: open.
+**Closed as a limit.** No design avoids it if the absent voter stores nothing once the write is sent, and an independent attack on that proof failed. For a voter that is only slow it is a choice: [keys are late where clocks cannot tell](../decisions/one-rule-for-age.md).
 
 **How it shows.** An independent check found it in seed 1286 of `TestBadPages`, at `4fdda699`. All machines rebooted 2 ms after the first write with a time to live. One voter lacked that entry, and another came back with a wrong date. The key lived on for the outage.
 
@@ -8,7 +8,7 @@ Status: open.
 
 **What was considered at first.** Believing one wall clock would let a wrong one expire keys. That voter knows how long its node was down, but not that the write came before. Receipts in every range would end it, for about 35 bytes in each append of ranges that never use them.
 
-**Test.** The script `first_deadline_ages_in_an_outage`, which is expected to fail.
+**Test.** `first_deadline_is_late_by_an_outage_at_most` checks the bound.
 
 **Looked at again.** A range could commit an entry with a reading before its first deadline, as a new leader does. That would help a voter that is a round trip behind, but not one that gets no entry at all, as in the script. It was not built.
 

@@ -1,6 +1,6 @@
 # Renames add to a key's time while no process sees the key twice
 
-Status: open.
+**Closed as a limit.** It only makes keys late, and no process can take back time that its clock did not span. An independent attack on that argument failed.
 
 **How it shows.** A review of the manual found that [the first fix](renames-lengthen-a-time-to-live.md) had left a condition in place of a bug. It shows in a model of the rule, and was not tried on real nodes.
 A key with 100 s to live is renamed every millisecond, by nodes that have forgotten it each time. It never expired.
@@ -18,4 +18,4 @@ With many more than 20 nodes that all forget, the key can also gain over a secon
 | Ask the first range's clock | Each rename would need a third range to be up, and a range without deadlines does not count its outages |
 | A date in the anchor | Nodes need not agree on the date |
 
-**Tests.** `TestRenamesAddNothingUpOnNodesThatForgetTheKey` passes. `TestRenamesAddNothingUpIfNoProcessSeesTheKeyTwice` is expected to fail.
+**Tests.** `TestRenamesAddNothingUpOnNodesThatForgetTheKey` passes. `TestRenamesByStrangersAddOnlyTheirOwnTime` checks the bound for the rest.

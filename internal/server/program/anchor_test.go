@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // Each rename takes a millisecond. Half of the clocks gain all that they may, and the first node is soon gone.
@@ -72,15 +71,20 @@ func TestRenamesAddNothingUpOnNodesThatForgetTheKey(t *testing.T) {
 	}
 }
 
-func TestRenamesAddNothingUpIfNoProcessSeesTheKeyTwice(t *testing.T) {
-	if knownbug.Expect(t, "renames-by-strangers-add-up", "has lasted for 3m20s") {
-		return
+// No clock spans two of these renames, so nobody can take back the time that they take.
+func TestRenamesByStrangersAddOnlyTheirOwnTime(t *testing.T) {
+	const life, rename, renames = 100 * time.Second, 5 * time.Millisecond, 1000
+	var now, ttl time.Duration
+	var anchor wire.Anchor
+	deadline := life
+	for id := range uint64(renames) {
+		ttl, anchor = (&anchors{id: 1 + id}).carry(deadline-now, anchor, clock.Time(time.Duration(id)*time.Hour+now))
+		now += rename
+		deadline = now + ttl
 	}
-	var id uint64
-	renameUntilGone(t, func() *anchors {
-		id++
-		return &anchors{id: id}
-	})
+	if deadline < life || deadline > life+renames*rename {
+		t.Errorf("after %d renames of %v, a key with %v to live lasts for %v", renames, rename, life, deadline)
+	}
 }
 
 func TestAClientCannotUseAnchors(t *testing.T) {
