@@ -250,7 +250,17 @@ func (out *benchOutput) print(report *bench.Report, err error) error {
 		err = report.SavePage(out.page)
 	}
 	err = errors.Join(cli.PrintJSON(os.Stdout, report), err)
-	return errors.Join(forgiveMisses(report.Err(), out.reportOnly), err)
+	err = errors.Join(forgiveMisses(report.Err(), out.reportOnly), err)
+	switch summary := report.Summary(); {
+	case summary == "" || out.jsonOnly:
+		return err
+	case err != nil:
+		fmt.Fprintln(os.Stderr, err)
+		return errors.New(summary) // So it is still the last line.
+	default:
+		fmt.Fprintln(os.Stderr, summary) // Standard output ends with the JSON.
+		return nil
+	}
 }
 
 // forgiveMisses returns a run's verdict, or nil if that is only of missed limits and

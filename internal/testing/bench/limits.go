@@ -53,6 +53,9 @@ func (l *limits) atLeast(name string, figure, limit float64) {
 // and a cluster that never got even, are there already.
 func (r *Report) Judge() {
 	l := limits{r.Misses}
+	if how := r.generatorLimit(); how != "" {
+		l.misses = append(l.misses, "the load generator was the limit: "+how)
+	}
 	switch r.Run {
 	case "grow":
 		r.judgeChange(&l, 250)

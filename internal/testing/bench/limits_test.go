@@ -15,9 +15,12 @@ func TestJudge(t *testing.T) {
 		want  string
 		spoil func(*Report)
 	}{
-		"within every limit": {"", func(*Report) {}},
-		"a stall":            {"the longest stall (ms) is 1081, over the limit of 250", func(r *Report) { r.During.StallMs = 1081 }},
-		"p99 doubles":        {"during ÷ before is 2,", func(r *Report) { r.Before.WriteP99Ms = 4 }},
+		"within every limit":                {"", func(*Report) {}},
+		"a generator that is a little late": {"", func(r *Report) { r.During.LagP99Ms = 3 }},
+		"a generator that makes the tail":   {"generator was the limit: it was 5 ms late", func(r *Report) { r.Before.LagP99Ms = 5 }},
+		"a generator that drops requests":   {"generator was the limit: it fell behind, and dropped 7", func(r *Report) { r.Generator.Dropped = 7 }},
+		"a stall":                           {"the longest stall (ms) is 1081, over the limit of 250", func(r *Report) { r.During.StallMs = 1081 }},
+		"p99 doubles":                       {"during ÷ before is 2,", func(r *Report) { r.Before.WriteP99Ms = 4 }},
 		"p99 doubles for good, on one machine": {"", func(r *Report) {
 			r.Before.WriteP99Ms, r.after.WriteP99Ms, r.oneMachine = 4, 7, true
 		}},

@@ -28,6 +28,9 @@ func (p *Progress) Show(f Frame) {
 	text := fmt.Sprintf("%4.0fs %s", time.Since(p.began).Seconds(), f.Stage)
 	if f.Load != nil {
 		text += fmt.Sprintf(" | p99 write %v, read %v ms", f.Load.WriteP99Ms, f.Load.ReadP99Ms)
+		if lagDecides(*f.Load) {
+			text += fmt.Sprintf(", the load itself %v ms late", f.Load.LagP99Ms)
+		}
 	}
 	if width, _, err := term.GetSize(int(p.out.Fd())); err == nil && width > 40 {
 		if f.Waiting != "" {

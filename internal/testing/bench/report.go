@@ -34,6 +34,8 @@ type Report struct {
 	SharedKeys int     `json:"porcupine_keys"`
 	SharedOps  int     `json:"porcupine_ops"`
 
+	Generator Generator `json:"generator,omitzero"`
+
 	MovesBefore     int          `json:"moves_before,omitempty"` // Any make "before" look worse than it is.
 	CPUBefore       CPU          `json:"cpu_before,omitzero"`
 	CPUPerRequestUs float64      `json:"cpu_us_per_request,omitempty"` // Of all nodes together, in Before.
@@ -132,6 +134,7 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 		r.Violations += result.Violations
 		r.Refusals += result.Refusals
 		r.Undecided += result.Undecided
+		r.Generator.Add(result.Garbage)
 		r.SharedKeys += result.SharedKeys
 		r.SharedOps += result.SharedOps
 		r.Problems = append(r.Problems, result.Problems...)
@@ -139,7 +142,9 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 	}
 	r.series, r.steadyFrom = series, steadyFrom
 	first, end := series.Bounds()
-	r.Failed = series.Window(first, end).Failed
+	whole := series.Window(first, end)
+	r.Failed, r.Generator.Dropped = whole.Failed, whole.Dropped
+	r.Generator.Requests = whole.Seconds * int64(whole.WritesPerS+whole.ReadsPerS+whole.RefusedPerS)
 	r.cutWindows()
 	r.cutDiskCosts()
 	if r.Even && len(r.Figures)+len(r.Faults) == 0 && r.HeldSeconds >= 2 {
@@ -217,6 +222,32 @@ func (r *Report) Print(w io.Writer) {
 	printMisses(w, r.Misses)
 }
 
+// Summary returns the main figures of a change under load in one short line, or nothing for any other run.
+// Judge must come first.
+func (r *Report) Summary() string {
+	if r.Began == 0 || r.Before.Seconds == 0 {
+		return ""
+	}
+	outcome, even := "passed", fmt.Sprint(r.SecondsToEven)
+	switch {
+	case len(r.Problems) > 0:
+		outcome = "did not pass"
+	case r.generatorLimit() != "":
+		outcome = "was limited by its load generator"
+	case len(r.Misses) > 0:
+		outcome = ErrMissed.Error()
+	}
+	if !r.Even {
+		even = "never"
+	}
+	latencies := func(name string, w tally.Window) string {
+		return fmt.Sprintf("%[1]s_write_p50=%[2]v %[1]s_write_p99=%[3]v %[1]s_read_p50=%[4]v %[1]s_read_p99=%[5]v", name, w.WriteP50Ms, w.WriteP99Ms, w.ReadP50Ms, w.ReadP99Ms)
+	}
+	return fmt.Sprintf("%s %s: cpu_us=%v even_s=%s failed=%d refused=%d wrong=%d; in ms: %s %s stall=%v lag_p99=%v",
+		r.Run, outcome, r.CPUPerRequestUs, even, r.Failed, r.Refusals, r.Violations+r.Mismatches,
+		latencies("before", r.Before), latencies("during", r.During), max(r.Before.StallMs, r.During.StallMs), r.lagP99Ms())
+}
+
 func (r *Report) printWindows(w io.Writer) {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(t, "ms\tseconds\twrites/s\treads/s\twrite p50\tp99\tmedian second's\tp99.9\tmax\tworst 10 s\thot p99\tread p50\tp99\tstall\tlag p99\t")
@@ -232,10 +263,8 @@ func (r *Report) printWindows(w io.Writer) {
 		}
 	}
 	t.Flush()
-	if lag := max(r.Before.LagP99Ms, r.During.LagP99Ms); lag > 0.5 {
-		fmt.Fprintf(w, "\nThe load generator itself was up to %v ms late at p99, and that is in every figure. Is the machine busy?\n", lag)
-	}
 	fmt.Fprintln(w)
+	r.printGenerator(w)
 	if r.ColdStart.Seconds > 0 {
 		fmt.Fprintf(w, "Write p99 in the first 30 s of load: %v ms, %.2f times the steady one.\n", r.ColdStart.WriteP99Ms, r.coldOverSteady())
 	}

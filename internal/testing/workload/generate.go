@@ -59,6 +59,7 @@ type Generator struct {
 // A choice is a kind of operation, and its share of them all.
 type choice struct {
 	share float64
+	class Class
 	begin func(*Generator, time.Duration) *Op
 }
 
@@ -76,14 +77,14 @@ func (w *Workload) Generator(writer int, rates Rates) *Generator {
 		rng:   rand.New(rand.NewPCG(w.layout.Seed, uint64(w.part.Index)<<32|uint64(writer))),
 		burst: time.Duration(sharedBurst * float64(time.Second) / max(1, shared+sharedReads)),
 		mix: []choice{
-			{reads * 0.98, (*Generator).get},
-			{rates.Hot, (*Generator).hotWrite},
-			{cold - shared - others, (*Generator).overwrite},
-			{others / 2, (*Generator).conditional},
-			{others / 2, (*Generator).insertOrDelete},
-			{reads * 0.02, (*Generator).scan},
-			{shared, (*Generator).sharedWrite},
-			{sharedReads, (*Generator).sharedGet},
+			{reads * 0.98, Read, (*Generator).get},
+			{rates.Hot, HotWrite, (*Generator).hotWrite},
+			{cold - shared - others, Write, (*Generator).overwrite},
+			{others / 2, Write, (*Generator).conditional},
+			{others / 2, Write, (*Generator).insertOrDelete},
+			{reads * 0.02, Read, (*Generator).scan},
+			{shared, Write, (*Generator).sharedWrite},
+			{sharedReads, Read, (*Generator).sharedGet},
 		},
 	}
 	for i := range g.mix {
@@ -94,14 +95,21 @@ func (w *Workload) Generator(writer int, rates Rates) *Generator {
 
 // Next begins an operation. It must not be sent before it is due.
 func (g *Generator) Next(due time.Duration) *Op {
+	op := g.choose().begin(g, due)
+	op.Due = due
+	return op
+}
+
+// Skip is Next for an operation that will never be sent. It begins nothing.
+func (g *Generator) Skip() Class { return g.choose().class }
+
+func (g *Generator) choose() choice {
 	for {
 		u := g.rng.Float64()
 		for _, c := range g.mix {
 			u -= c.share
 			if u < 0 {
-				op := c.begin(g, due)
-				op.Due = due
-				return op
+				return c
 			}
 		}
 	}

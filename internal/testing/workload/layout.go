@@ -99,21 +99,31 @@ func shipmentItem(depot, n int) item       { return item{uint32(depot), uint32(n
 func eventItem(depot int, seq uint32) item { return item{uint32(depot), firstEventSlot + seq} }
 func hotItem(n int) item                   { return item{hotDepot, uint32(n)} }
 
-func (it item) key() []byte {
+func (it item) key() []byte { return it.appendKey(make([]byte, 0, maxTextBytes)) }
+
+func (it item) appendKey(b []byte) []byte {
 	switch {
 	case it.depot == hotDepot:
-		return appendDigits(append(make([]byte, 0, 8), "hot/"...), int(it.slot), 4)
+		return appendDigits(append(b, "hot/"...), int(it.slot), 4)
 	case it.slot < firstEventSlot:
-		return appendDigits(depotKey(int(it.depot), "ship/"), int(it.slot), 2)
+		return appendDigits(appendDepotKey(b, int(it.depot), "ship/"), int(it.slot), 2)
 	}
-	return appendDigits(depotKey(int(it.depot), "event/"), int(it.slot-firstEventSlot), 8)
+	return appendDigits(appendDepotKey(b, int(it.depot), "event/"), int(it.slot-firstEventSlot), 8)
 }
 
-func counterKey(depot, n int) []byte { return appendDigits(depotKey(depot, "stock/"), n, 1) }
+func counterKey(depot, n int) []byte { return appendCounterKey(nil, depot, n) }
+
+func appendCounterKey(b []byte, depot, n int) []byte {
+	return appendDigits(appendDepotKey(b, depot, "stock/"), n, 1)
+}
 
 func depotKey(depot int, rest string) []byte {
-	key := appendDigits(append(make([]byte, 0, 32), "depot/"...), depot, 8)
-	return append(append(key, '/'), rest...)
+	return appendDepotKey(make([]byte, 0, maxTextBytes), depot, rest)
+}
+
+func appendDepotKey(b []byte, depot int, rest string) []byte {
+	b = appendDigits(append(b, "depot/"...), depot, 8)
+	return append(append(b, '/'), rest...)
 }
 
 func appendDigits(b []byte, n, width int) []byte {

@@ -10,15 +10,13 @@ import (
 // This file has the operations on one key, each beside the check of its answer.
 
 func (w *Workload) shipmentOp(depot, n int, kind wire.Op) *Op {
-	it := shipmentItem(w.part.nth(depot), n)
-	op := w.depotOp(depot, kind, it.key(), nil)
-	op.item = it
-	return op
+	return w.depotOp(depot, kind, nil).on(shipmentItem(w.part.nth(depot), n))
 }
 
 func (w *Workload) hotOp(n int, kind wire.Op) *Op {
-	it := hotItem(w.part.nth(n))
-	return &Op{Request: wire.Request{Op: kind, Key: it.key()}, Class: HotWrite, Range: w.layout.HotRange(), item: it}
+	op := newOp()
+	op.Request.Op, op.Class, op.Range = kind, HotWrite, w.layout.HotRange()
+	return op.on(hotItem(w.part.nth(n)))
 }
 
 func (w *Workload) getRecord(op *Op) *Op {
@@ -71,13 +69,13 @@ func (w *Workload) putRecord(op *Op, lose bool) *Op {
 	op.before, op.check = *l, (*Workload).checkPutRecord
 	op.version, op.rivals = l.begin()
 	mu.Unlock()
-	op.Request.Value = w.value(op.item, op.version)
+	op.Request.Value = w.lendValue(&op.room.value, op.item, op.version)
 	if op.Request.Op == wire.CompareAndSet {
 		op.expected = op.before.acked
 		if lose && op.expected > 0 {
 			op.expected--
 		}
-		op.Request.Expected = w.value(op.item, op.expected)
+		op.Request.Expected = w.lendValue(&op.room.expected, op.item, op.expected)
 	}
 	return op
 }
@@ -116,8 +114,8 @@ func (w *Workload) checkPutRecord(op *Op, resp *wire.Response) {
 
 // useCounter begins a Get or an Increment.
 func (w *Workload) useCounter(depot, n int, kind wire.Op) *Op {
-	op := w.depotOp(depot, kind, counterKey(w.part.nth(depot), n), (*Workload).checkCounter)
-	op.item.slot = uint32(n)
+	op := w.depotOp(depot, kind, (*Workload).checkCounter)
+	op.item.slot, op.Request.Key = uint32(n), appendCounterKey(op.room.key[:0], w.part.nth(depot), n)
 	d := &w.depots[depot]
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -182,10 +180,10 @@ func (w *Workload) turnQueue(depot int) *Op {
 	}
 	d.mu.Unlock()
 
-	op := w.depotOp(depot, wire.Delete, it.key(), (*Workload).checkTurnQueue)
-	op.item, op.version = it, v
+	op := w.depotOp(depot, wire.Delete, (*Workload).checkTurnQueue).on(it)
+	op.version = v
 	if inserts {
-		op.Request.Op, op.Request.Value = wire.Put, w.value(it, 0)
+		op.Request.Op, op.Request.Value = wire.Put, w.lendValue(&op.room.value, it, 0)
 	}
 	return op
 }
@@ -209,8 +207,8 @@ func (w *Workload) getEvent(depot int, back uint32) *Op {
 	before := w.queue(depot)
 	_, head := before.span()
 	it := eventItem(w.part.nth(depot), head-min(head, back))
-	op := w.depotOp(depot, wire.Get, it.key(), (*Workload).checkGetEvent)
-	op.item, op.before = it, before
+	op := w.depotOp(depot, wire.Get, (*Workload).checkGetEvent).on(it)
+	op.before = before
 	return op
 }
 

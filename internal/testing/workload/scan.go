@@ -22,24 +22,26 @@ type scanView struct {
 // scanShipments begins a scan of scanLimit records.
 func (w *Workload) scanShipments(depot, first int) *Op {
 	first = min(first, shipments-scanLimit)
-	return w.beginScan(depot, &scanView{firstShipment: first}, scanLimit)
+	return w.beginScan(depot, scanView{firstShipment: first}, scanLimit)
 }
 
 // scanEvents begins a scan from just before a queue's oldest event.
 func (w *Workload) scanEvents(depot int) *Op {
 	tail, _ := w.queue(depot).span()
-	return w.beginScan(depot, &scanView{events: true, firstEvent: tail - min(tail, 2)}, scanLimit)
+	return w.beginScan(depot, scanView{events: true, firstEvent: tail - min(tail, 2)}, scanLimit)
 }
 
 // beginScan begins a scan that stays inside a depot; with no limit, of all of it.
-func (w *Workload) beginScan(depot int, view *scanView, limit int) *Op {
+func (w *Workload) beginScan(depot int, from scanView, limit int) *Op {
 	id := w.part.nth(depot)
-	first := shipmentItem(id, view.firstShipment)
-	if view.events {
-		first = eventItem(id, view.firstEvent)
+	first := shipmentItem(id, from.firstShipment)
+	if from.events {
+		first = eventItem(id, from.firstEvent)
 	}
-	op := w.depotOp(depot, wire.Scan, first.key(), (*Workload).checkScan)
-	op.Request.End, op.Request.Limit, op.scan = depotKey(id, "stock0"), uint32(limit), view
+	op := w.depotOp(depot, wire.Scan, (*Workload).checkScan).on(first)
+	op.Request.End, op.Request.Limit = appendDepotKey(op.room.end[:0], id, "stock0"), uint32(limit)
+	view := &op.scan
+	view.events, view.firstEvent, view.firstShipment = from.events, from.firstEvent, from.firstShipment
 
 	d := &w.depots[depot]
 	d.mu.Lock()
@@ -76,7 +78,7 @@ func (w *Workload) checkScan(op *Op, resp *wire.Response) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c := &cursor{resp.Pairs, len(resp.Pairs) > 0 && len(resp.Pairs) == int(op.Request.Limit)}
-	if key, fault := w.scanFault(w.part.nth(op.depot), d, op.scan, c); fault != "" {
+	if key, fault := w.scanFault(w.part.nth(op.depot), d, &op.scan, c); fault != "" {
 		w.violation(op, "at %s: %s", key, fault)
 	} else if len(c.pairs) > 0 {
 		w.violation(op, "%q is out of order, past the limit, or was never written", c.pairs[0].Key)
@@ -84,17 +86,18 @@ func (w *Workload) checkScan(op *Op, resp *wire.Response) {
 }
 
 func (w *Workload) scanFault(id int, d *depot, view *scanView, c *cursor) (key []byte, fault string) {
+	var room [maxTextBytes]byte
 	_, head := d.events.span()
 	for seq := view.firstEvent; view.events && seq < head && !c.over(); seq++ {
 		it := eventItem(id, seq)
-		value, found := c.take(it.key())
+		value, found := c.take(it.appendKey(room[:0]))
 		if fault := w.eventFault(it, view.queue, d.events, value, found); fault != "" {
 			return it.key(), fault
 		}
 	}
 	for i := 0; i < len(view.shipments) && !c.over(); i++ {
 		it := shipmentItem(id, view.firstShipment+i)
-		value, found := c.take(it.key())
+		value, found := c.take(it.appendKey(room[:0]))
 		if fault := w.recordFault(it, view.shipments[i], d.shipments[it.slot], value, found); fault != "" {
 			return it.key(), fault
 		}
@@ -138,7 +141,7 @@ func (w *Workload) ReadBack(unit int) *Op {
 	if unit >= len(w.depots) {
 		return w.getRecord(w.hotOp(unit-len(w.depots), wire.Get))
 	}
-	return w.beginScan(unit, &scanView{events: true}, 0)
+	return w.beginScan(unit, scanView{events: true}, 0)
 }
 
 // Adopt begins a read that takes what an earlier load left in a unit as the truth

@@ -44,25 +44,26 @@ func (w *Workload) sharedDepot(key int) int {
 // is on Finish's clock, and no later than the operation is sent.
 func (w *Workload) UseShared(key, writer int, kind wire.Op, at time.Duration) *Op {
 	depot := w.sharedDepot(key)
-	op := w.depotOp(depot, kind, depotKey(w.part.nth(depot), "tally"), (*Workload).recordShared)
-	op.shared = &sharedOp{call: at, key: uint16(key), writer: uint16(writer), kind: kind}
+	op := w.depotOp(depot, kind, (*Workload).recordShared)
+	op.Request.Key = appendDepotKey(op.room.key[:0], w.part.nth(depot), "tally")
+	op.shared = sharedOp{call: at, key: uint16(key), writer: uint16(writer), kind: kind}
 	switch kind {
 	case wire.Increment:
 		op.Request.Delta = 1
 	case wire.CompareAndSet:
 		op.shared.expected = w.shared.latest[key].Load()
-		op.Request.Expected = strconv.AppendInt(nil, op.shared.expected, 10)
+		op.Request.Expected = strconv.AppendInt(op.room.expectedNumber[:0], op.shared.expected, 10)
 		fallthrough
 	case wire.Put, wire.PutIfAbsent, wire.PutIfPresent:
 		// In decimal: sequence, key, writer, and three digits to count up in.
 		op.shared.value = w.shared.values.Add(1)*1e9 + int64(key)*1e5 + int64(writer%100)*1e3
-		op.Request.Value = strconv.AppendInt(nil, op.shared.value, 10)
+		op.Request.Value = strconv.AppendInt(op.room.number[:0], op.shared.value, 10)
 	}
 	return op
 }
 
 func (w *Workload) recordShared(op *Op, resp *wire.Response) {
-	s, rec := &w.shared, op.shared
+	s, rec := &w.shared, &op.shared
 	rec.code, rec.got = resp.Code, resp.Number
 	if rec.kind == wire.Get && resp.Code == wire.OK {
 		rec.got = countOf(resp.Value) // Damage becomes -1, which nobody wrote.

@@ -60,7 +60,12 @@ func (w *Workload) header(it item, v version) (h [headerBytes]byte) {
 
 func (w *Workload) value(it item, v version) []byte {
 	size, body := w.shape(it, v)
-	b, header := make([]byte, size), w.header(it, v)
+	return w.fill(make([]byte, size), it, v, body)
+}
+
+// fill makes b the value whose shape is b's length and body.
+func (w *Workload) fill(b []byte, it item, v version, body noise) []byte {
+	header := w.header(it, v)
 	copy(b, header[:])
 	for rest := b[headerBytes:]; len(rest) >= 8; rest = rest[8:] {
 		binary.LittleEndian.PutUint64(rest, body.next())

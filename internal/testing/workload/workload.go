@@ -107,12 +107,14 @@ type Op struct {
 	depot  int  // Into Workload.depots.
 	item   item // For a counter or a shared key, only slot is set.
 	before ledger
-	scan   *scanView
+	scan   scanView
 
 	version, expected version
 	rivals            window
 	least             uint32 // Of a counter, before.
-	shared            *sharedOp
+	shared            sharedOp
+
+	room opRoom
 }
 
 // Finish checks the answer to op. The response sums up all attempts, and all
@@ -120,9 +122,7 @@ type Op struct {
 // stands for any other failure. The time is on the clock that Due was on, and
 // must be read after the answer came.
 func (w *Workload) Finish(op *Op, resp *wire.Response, at time.Duration) {
-	if op.shared != nil {
-		op.shared.returned = at
-	}
+	op.shared.returned = at
 	if resp.Code.Rejected() {
 		w.violation(op, "a valid request was rejected: %s", resp.Detail)
 	}
@@ -131,11 +131,19 @@ func (w *Workload) Finish(op *Op, resp *wire.Response, at time.Duration) {
 
 func answered(resp *wire.Response) bool { return resp.Code <= wire.NotInteger }
 
-func (w *Workload) depotOp(depot int, kind wire.Op, key []byte, check func(*Workload, *Op, *wire.Response)) *Op {
-	op := &Op{Request: wire.Request{Op: kind, Key: key}, Range: w.layout.rangeOf(w.part.nth(depot)), depot: depot, check: check}
+// depotOp returns an operation that has yet to be given its key.
+func (w *Workload) depotOp(depot int, kind wire.Op, check func(*Workload, *Op, *wire.Response)) *Op {
+	op := newOp()
+	op.Request.Op, op.Range, op.depot, op.check = kind, w.layout.rangeOf(w.part.nth(depot)), depot, check
 	if kind.Writes() {
 		op.Class = Write
 	}
+	return op
+}
+
+// on gives op its item, and that item's key.
+func (op *Op) on(it item) *Op {
+	op.item, op.Request.Key = it, it.appendKey(op.room.key[:0])
 	return op
 }
 

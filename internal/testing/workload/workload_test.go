@@ -90,7 +90,7 @@ func drive(w *Workload, s *fakeStore, n int, faults bool, answer answerer) {
 	now := 0
 	later := func(op *Op, do func()) {
 		longest := 40
-		if faults && op.shared == nil && rng.IntN(20) == 0 {
+		if faults && !bytes.HasSuffix(op.Request.Key, []byte("/tally")) && rng.IntN(20) == 0 {
 			longest = 20_000
 		}
 		at := now + 1 + rng.IntN(longest)

@@ -93,7 +93,7 @@ func (m *member) do(e *errand) (wire.Response, error) {
 	m.RLock()
 	defer m.RUnlock()
 	result, err := m.client.Do(ctx, operation(&e.req))
-	return response(&result, err)
+	return new(relay).response(&result, err)
 }
 
 // Answered returns how many calls have had an answer. Each page of a scan is one.

@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/client"
-	"github.com/drover-kv/drover/internal/base/bytesize"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
 	"github.com/drover-kv/drover/internal/testing/workload"
@@ -26,6 +23,10 @@ const tick = 500 * time.Microsecond
 // a delay.
 const writerRate = 40_000
 
+// mostBehind is how late a writer may be before it drops all that is overdue. Left to itself it would settle at tally.GiveUp,
+// where it drops just so many that the rest are sent with no time left, and fail at a greater cost than an answer.
+const mostBehind = tally.GiveUp / 2
+
 // A Loop is a running open loop: requests fall due on a fixed schedule, whatever
 // became of the earlier ones. So a stall counts against every request it delays.
 type Loop struct {
@@ -35,7 +36,9 @@ type Loop struct {
 
 	stopAt  atomic.Int64 // A time.Duration.
 	active  sync.WaitGroup
-	ballast []byte
+	heap    heap
+	flights sync.Pool    // Spare ones.
+	behind  atomic.Int64 // How late some writer lately was.
 	open    atomic.Int64 // The requests of Callers who retry at once.
 	unknown atomic.Int64
 
@@ -47,7 +50,7 @@ type Loop struct {
 func (d *Driver) Start(rates workload.Rates) *Loop {
 	l := &Loop{d: d, rates: rates, recorder: tally.NewRecorder(d.start, d.workload.Layout().Ranges)}
 	l.stopAt.Store(math.MaxInt64)
-	l.ballast = makeRoom(rates)
+	l.heap.makeRoom(rates)
 	l.startWriters(rates, Callers{}, d.now()+10*time.Millisecond)
 	l.active.Go(func() {
 		for n := 1; d.now() < time.Duration(l.stopAt.Load()); n++ {
@@ -73,37 +76,29 @@ func (l *Loop) startWriters(rates workload.Rates, callers Callers, first time.Du
 	l.writers, l.changeAt = l.writers+writers, end
 }
 
-// makeRoom puts collections far apart, for as long as the ballast that it
-// returns is kept. The live heap is small, so they would otherwise come ten times
-// a second. Each makes requests late for up to 50 ms, so even one every few seconds
-// would be the tail that is measured.
-func makeRoom(rates workload.Rates) (ballast []byte) {
-	const garbagePerOp, seconds = 3500, 15
-	size := min(int(rates.Total()*garbagePerOp*seconds), int(bytesize.Memory()/8))
-	ballast = make([]byte, size) // Never touched, so it takes no memory.
-	// The room that it earns is touched now, as first touches are slow.
-	room := make([]byte, size)
-	for i := 0; i < size; i += os.Getpagesize() {
-		room[i] = 1
-	}
-	runtime.GC()
-	return ballast
-}
-
 func (l *Loop) write(g *workload.Generator, callers Callers, end *atomic.Int64, schedule func(n int) time.Duration) {
-	var through time.Duration
+	const tellEvery = 64
+	var now, dropUntil time.Duration // The first is as last read.
 	for n := 0; ; n++ {
 		due := schedule(n)
-		if due > through {
-			through = l.d.awaitTick(due)
+		if due > now {
+			now = l.d.awaitTick(due)
 		}
 		if due >= time.Duration(min(l.stopAt.Load(), end.Load())) {
 			return
 		}
+		if n%tellEvery == 0 {
+			l.behind.Store(int64(now - due))
+		}
+		if due >= dropUntil && now-due > mostBehind {
+			dropUntil = now
+		}
 		switch {
+		case callers.Attempts == 0 && due < dropUntil:
+			l.drop(g.Skip(), due, now)
 		case callers.Attempts == 0:
-			l.send(g.Next(due))
-		case through-time.Second >= time.Duration(end.Load()):
+			now = l.send(g.Next(due))
+		case now-time.Second >= time.Duration(end.Load()):
 			return // A load that has fallen behind must not run on into the next.
 		case callers.Count == 0 || l.open.Load() < callers.Count:
 			l.sendAttempts(g.Next(due), callers.Attempts)
@@ -120,22 +115,49 @@ func (d *Driver) awaitTick(due time.Duration) time.Duration {
 	return now
 }
 
-func (l *Loop) send(op *workload.Op) {
+// A flight is an operation of the open loop, from its sending until its end.
+type flight struct {
+	call
+	l    *Loop
+	op   *workload.Op
+	sent time.Duration
+}
+
+// send returns when it has handed op to the Sender.
+func (l *Loop) send(op *workload.Op) (sent time.Duration) {
+	f, _ := l.flights.Get().(*flight)
+	if f == nil {
+		f = &flight{l: l}
+		f.d, f.done = l.d, f.land
+	}
 	l.active.Add(1)
 	l.recorder.Begin(op)
-	sent := l.d.now()
-	c := &call{d: l.d, req: op.Request, deadline: op.Due + tally.GiveUp, done: func(resp *wire.Response, err error) {
-		now := l.d.now()
-		l.d.workload.Finish(op, resp, now)
-		l.end(op, op.Request.Key, sent, now, err)
-		l.active.Done()
-	}}
-	if left := c.deadline - sent; left > 0 {
-		l.d.send.Start(c.req, left, c.answered)
-	} else {
-		c.try()
+	sent = l.d.now()
+	f.op, f.sent = op, sent
+	f.restart(&op.Request, op.Due+tally.GiveUp)
+	f.tryAt(sent)
+	return sent
+}
+
+func (f *flight) land(resp *wire.Response, err error) {
+	l, now := f.l, f.d.now()
+	l.d.workload.Finish(f.op, resp, now)
+	l.end(f.op, f.op.Request.Key, f.sent, now, err)
+	f.op.Release()
+	f.op, f.answer = nil, wire.Response{}
+	l.flights.Put(f)
+	l.active.Done()
+}
+
+// drop counts a request as failed, without making it.
+func (l *Loop) drop(class workload.Class, due, now time.Duration) {
+	l.recorder.Drop(class, due, now)
+	if l.d.failure.Load() == nil {
+		l.fail([]byte("a request"), due, errDropped)
 	}
 }
+
+var errDropped = fmt.Errorf("the load generator was over %v behind, and dropped it", mostBehind)
 
 // end records how op, which is on the given key, has ended.
 func (l *Loop) end(op *workload.Op, key []byte, sent, now time.Duration, err error) {
@@ -144,15 +166,21 @@ func (l *Loop) end(op *workload.Op, key []byte, sent, now time.Duration, err err
 		l.unknown.Add(1)
 	}
 	if err != nil && l.d.failure.Load() == nil {
-		first := fmt.Errorf("%s, due at %s: %w", key, l.d.start.Add(op.Due).Format(time.TimeOnly), err)
-		l.d.failure.CompareAndSwap(nil, &first)
+		l.fail(key, op.Due, err)
 	}
 }
 
-// Recent sums up the last whole second.
+// fail keeps the first failure.
+func (l *Loop) fail(key []byte, due time.Duration, err error) {
+	l.d.failure.CompareAndSwap(nil, new(fmt.Errorf("%s, due at %s: %w", key, l.d.start.Add(due).Format(time.TimeOnly), err)))
+}
+
+// Recent sums up the last whole second. Its lag is at least the present one, since a load that is far behind has sent nothing of that second.
 func (l *Loop) Recent() tally.Window {
 	last := time.Now().Unix() - 1
-	return l.recorder.Series(last).Window(last, last+1)
+	w := l.recorder.Series(last).Window(last, last+1)
+	w.LagP99Ms = max(w.LagP99Ms, tally.Round(1000*time.Duration(l.behind.Load()).Seconds()))
+	return w
 }
 
 // Served returns how many writes and reads have been answered so far.
@@ -164,5 +192,6 @@ func (l *Loop) Stop() tally.Series {
 	end := time.Now().Truncate(time.Second).Add(time.Second)
 	l.stopAt.CompareAndSwap(math.MaxInt64, int64(end.Sub(l.d.start)))
 	l.active.Wait()
+	l.heap.stop()
 	return l.recorder.Series(0)
 }

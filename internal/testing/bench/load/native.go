@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/client"
@@ -16,7 +17,29 @@ func Native(c *client.Client) Sender { return native{c} }
 type native struct{ client *client.Client }
 
 func (n native) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
-	n.client.Start(operation(&req), timeout, func(result client.Result, err error) { done(response(&result, err)) })
+	r, _ := spareRelays.Get().(*relay)
+	if r == nil {
+		r = new(relay)
+		r.receive = r.pass
+	}
+	r.done = done
+	n.client.Start(operation(&req), timeout, r.receive)
+}
+
+// A relay passes on one call's result. It is used again, where a closure would be garbage.
+type relay struct {
+	done    func(wire.Response, error)
+	receive func(client.Result, error) // Its own pass.
+	pairs   []wire.Pair
+}
+
+var spareRelays sync.Pool
+
+func (r *relay) pass(result client.Result, err error) {
+	r.done(r.response(&result, err))
+	clear(r.pairs)
+	r.done, r.pairs = nil, r.pairs[:0]
+	spareRelays.Put(r)
 }
 
 func operation(req *wire.Request) client.Op {
@@ -45,7 +68,7 @@ func operation(req *wire.Request) client.Op {
 
 // response puts the client's result in the form that the workload checks. There, an
 // error that a retry would get again is an answer.
-func response(result *client.Result, err error) (wire.Response, error) {
+func (r *relay) response(result *client.Result, err error) (wire.Response, error) {
 	switch {
 	case err == nil:
 	case errors.Is(err, client.ErrNotInteger):
@@ -61,11 +84,9 @@ func response(result *client.Result, err error) (wire.Response, error) {
 	if !result.OK {
 		resp.Code = wire.No
 	}
-	if len(result.Pairs) > 0 {
-		resp.Pairs = make([]wire.Pair, len(result.Pairs))
-		for i, p := range result.Pairs {
-			resp.Pairs[i] = wire.Pair(p)
-		}
+	for _, p := range result.Pairs {
+		r.pairs = append(r.pairs, wire.Pair(p))
+		resp.Pairs = r.pairs
 	}
 	return resp, nil
 }

@@ -28,7 +28,8 @@ type Result struct {
 	SharedKeys   int      `json:"porcupine_keys"`
 	SharedOps    int      `json:"porcupine_ops"`
 
-	Series tally.Series `json:"series"`
+	Garbage Garbage      `json:"garbage,omitzero"`
+	Series  tally.Series `json:"series"`
 }
 
 // Finish stops the loop, reads everything back, and checks the shared keys'
@@ -36,7 +37,7 @@ type Result struct {
 func (l *Loop) Finish(ctx context.Context, dir string, progress Progress) *Result {
 	d := l.d
 	r := &Result{Layout: d.workload.Layout(), Part: d.part, Rates: l.rates, Series: l.Stop()}
-	r.Refusals = d.refusals.Load()
+	r.Refusals, r.Garbage = d.refusals.Load(), l.heap.garbage
 	if err := d.failure.Load(); err != nil {
 		r.FirstFailure = (*err).Error()
 	}

@@ -87,6 +87,7 @@ func (l *Loop) attempt(via Sender, op *workload.Op, due time.Duration, attempts 
 			return
 		}
 		l.d.workload.Finish(op, resp, now)
+		op.Release()
 		done()
 	}}
 	c.try()

@@ -65,18 +65,11 @@ func (r *Recorder) End(op *workload.Op, sent, now time.Duration, failed bool) {
 	if op.Class != workload.Read {
 		stalled = r.stalls[op.Range].end(now, failed)
 	}
-	shard := &r.shards[shardOf(op)]
+	shard := &r.shards[shardOf(op.Due)]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	s := shard.recent.at(r.start.Add(op.Due).Unix())
-	switch op.Class {
-	case workload.Read:
-		s.Reads.record(latency)
-	case workload.Write:
-		s.Writes.record(latency)
-	case workload.HotWrite:
-		s.Hot.record(latency)
-	}
+	s.of(op.Class).record(latency)
 	s.Lag.record(sent - op.Due)
 	if failed {
 		s.Failed++
@@ -95,7 +88,7 @@ func (r *Recorder) Refuse(op *workload.Op, sent, now time.Duration) {
 	if op.Class != workload.Read {
 		r.stalls[op.Range].end(now, true)
 	}
-	shard := &r.shards[shardOf(op)]
+	shard := &r.shards[shardOf(op.Due)]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	s := shard.recent.at(r.start.Add(op.Due).Unix())
@@ -103,7 +96,29 @@ func (r *Recorder) Refuse(op *workload.Op, sent, now time.Duration) {
 	s.Lag.record(sent - op.Due)
 }
 
-func shardOf(op *workload.Op) uint64 { return uint64(op.Due) * 0x9e3779b97f4a7c15 >> 60 }
+// Drop counts a request that the load was too late to send. It has failed, but says nothing of any range's stall.
+func (r *Recorder) Drop(class workload.Class, due, now time.Duration) {
+	shard := &r.shards[shardOf(due)]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	s := shard.recent.at(r.start.Add(due).Unix())
+	s.of(class).record(GiveUp)
+	s.Lag.record(now - due)
+	s.Failed++
+	s.Dropped++
+}
+
+func (s *Second) of(class workload.Class) *Histogram {
+	switch class {
+	case workload.Read:
+		return &s.Reads
+	case workload.HotWrite:
+		return &s.Hot
+	}
+	return &s.Writes
+}
+
+func shardOf(due time.Duration) uint64 { return uint64(due) * 0x9e3779b97f4a7c15 >> 60 }
 
 // Served returns how many writes and reads have been answered so far. A Series
 // cannot tell a throughput, since it files each request under when it was due.

@@ -74,11 +74,12 @@ func Round(x float64) float64 {
 
 // A Second holds the requests that were due in one second.
 type Second struct {
-	Reads  Histogram `json:"reads,omitzero"`
-	Writes Histogram `json:"writes,omitzero"` // Without the hot range's.
-	Hot    Histogram `json:"hot,omitzero"`
-	Lag    Histogram `json:"lag,omitzero"` // From when a request was due until it was handed to the client.
-	Failed int64     `json:"failed,omitempty"`
+	Reads   Histogram `json:"reads,omitzero"`
+	Writes  Histogram `json:"writes,omitzero"` // Without the hot range's.
+	Hot     Histogram `json:"hot,omitzero"`
+	Lag     Histogram `json:"lag,omitzero"` // From when a request was due until it was handed to the client.
+	Failed  int64     `json:"failed,omitempty"`
+	Dropped int64     `json:"dropped,omitempty"` // Those of Failed that were never sent, since the load was too far behind.
 
 	Refused Histogram `json:"refused,omitzero"` // As overload. They are in none of the above but Lag.
 
@@ -93,6 +94,7 @@ func (s *Second) merge(other *Second) {
 	s.Lag.merge(other.Lag)
 	s.Refused.merge(other.Refused)
 	s.Failed += other.Failed
+	s.Dropped += other.Dropped
 	if other.Stall > s.Stall {
 		s.Stall, s.StallRange = other.Stall, other.StallRange
 	}
@@ -133,6 +135,7 @@ type Window struct {
 	WritesPerS float64 `json:"writes_per_s"` // Hot and failed ones included.
 	ReadsPerS  float64 `json:"reads_per_s"`
 	Failed     int64   `json:"failed"`
+	Dropped    int64   `json:"dropped,omitempty"`
 
 	WriteP50Ms  float64 `json:"write_p50_ms"`
 	WriteP99Ms  float64 `json:"write_p99_ms"`
@@ -165,7 +168,7 @@ func (s Series) Window(from, to int64) Window {
 	}
 	length := float64(max(1, to-from))
 	return Window{
-		Seconds: to - from, Failed: sum.Failed,
+		Seconds: to - from, Failed: sum.Failed, Dropped: sum.Dropped,
 		WritesPerS: math.Round(float64(sum.Writes.count()+sum.Hot.count()) / length),
 		ReadsPerS:  math.Round(float64(sum.Reads.count()) / length),
 		WriteP50Ms: sum.Writes.ms(50), WriteP99Ms: sum.Writes.ms(99), WriteP999Ms: sum.Writes.ms(99.9), WriteMaxMs: sum.Writes.ms(100),
