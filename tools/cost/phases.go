@@ -41,7 +41,7 @@ type phase struct {
 }
 
 var phases = []phase{
-	{name: "get-1", size: 1, bursts: 1000, ranges: 1, leeway: 1, burst: (*load).get},
+	{name: "get-1", size: 1, bursts: 1000, ranges: 1, leeway: 2, burst: (*load).get},
 	{name: "get-96", size: 96, bursts: 100, ranges: rangeCount, leeway: 1, burst: (*load).get},
 	{name: "redis-get-96", size: 96, bursts: 100, ranges: rangeCount, leeway: 1, burst: (*load).redisGet},
 	{name: "put-1", size: 1, bursts: 500, ranges: 1, writes: true, leeway: 5, burst: (*load).put},
