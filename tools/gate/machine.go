@@ -68,6 +68,9 @@ func newMachine(out io.Writer) (m machine, err error) {
 		fmt.Fprintln(out, "Jobs share the machine's network: namespaces take Linux, root, unshare and ip.")
 	}
 	m.idleClass = m.pins && hasIdleClass(len(m.cores))
+	if !m.idleClass {
+		fmt.Fprintln(out, "Every job holds cores: the idle class takes Linux, chrt and 2 GiB of free memory for each core.")
+	}
 	m.dir, err = os.MkdirTemp("", "gate")
 	if err != nil {
 		return m, err
