@@ -13,7 +13,7 @@ Two were tried on programs. The rest is reasoning from the entries and the manua
 | [`GETDEL` in doubt](../bugs/getdel-in-doubt-loses-its-value.md) | Stands | A `GETDEL`, `GETSET`, `SET ... GET`, script or `EXEC` that ends as `UNKNOWN`, or gets no reply, may have removed a value that nobody got |
 | [A pipeline's tail](../bugs/woken-node-runs-a-pipelines-tail.md) | Stands, with a wider bound | A Redis command that got no reply may apply at any later time, even after its connection was closed |
 | [A first deadline](../bugs/first-deadline-misses-an-outage.md) | Stands if the power goes before the third voter can store anything. For one that heard heartbeats for longer, it is a choice | If all of a range's machines reboot, and fewer than a majority both had its last write and have a right date, keys are late by up to the outage and ten minutes |
-| [Clocks](../bugs/clocks-that-cannot-be-told-apart.md), the slow one | Stands | While one of three nodes is down and the other two clocks disagree, keys age by the slower, and may be late by up to 3% of that time |
+| [Clocks](../bugs/clocks-that-cannot-be-told-apart.md), the slow one | Stands | While one of three nodes is down and the other two clocks disagree, keys age by the slower, and may be late by up to 1% of that time. We first wrote 3%, but no clock is taken to gain over 1% |
 | The same, the sudden gain | **Falls** | None: see below |
 | [An original after its copy](../bugs/original-votes-after-its-copy-ran.md) | Stands, also if `trust` gave the copy a new ID: the other two never hear of it | Confirmed writes can be lost if a directory is started again after a traceless copy of it was trusted while a third replica was down. `status` warns once nodes that ran with each meet |
 | [A dead split](../bugs/recover-follows-a-dead-split.md) | Stands, but for a part with a baseline over a copy that is no leftover, where a mismatch tells | In a span that `recover` lists, a log that 0.3.0 wrote can give a key a value that it never had |

@@ -45,3 +45,14 @@ A study of 0.4.0 had held that the manual allowed this already, but its example 
 | `c2c3bc34` | A dying leader's commit is judged as its own. The operator trusts in one more case | *Read.* It goes through the same check of durability, and earlier |
 | `b56c1b23` | A lone node's test has tokens of its own | *Read.* A new test forces the sweep that it now avoids |
 | `94bb0117`, `653b5cd4` | Limits of time are reported, and jobs are moved | *Read.* Every limit and comparison is the same. Most of the simulator's runs under the race detector are now only in `.ci/slow` |
+| `72bbc498` | `TestWaitingBehindOtherCommandsIsNoPause` no longer half-closes. A program's sender tries once more | *Read.* The first is a promise given up: a client that half-closes gets errors after 0.5 s without a reply. The manual says so, and two new tests hold what is left. Without a fault, 5,000 of 5,000 such writes applied on real nodes |
+| `bbf23640` | A connection may now close behind an unknown write | *Read.* The new test checks what the open connection was for: the read |
+| `2fddd941` | `CallOnce` became a property of the call | *Read.* The same assertions |
+| `a841db39`, which did not list it | `TestSmallValuesBringFoldsForward` checks its list's room twenty times, but no longer that a fold came, or the tray's room | *Read.* It is no fault test, and its store is new. Looser in those two points |
+
+## Known bugs that became tests of a bound
+`f5fc90d4`, `f26c6af8` and `7fb23761` turned tests that were expected to fail into tests of [the limits that stand](proofs-of-limits.md). All were read, and nothing was planted.
+Each is as strict as its bound, with these remarks:
+- `TestAProgramThatKeepsLosingIsRefusedInTime` and `TestAFloodOfHandshakesFailsOnlyNewConnectionsOfItsHost` demand nothing of the scripts behind, and of new connections from that host. Nor do their bounds.
+- `TestALongIdleLeaderThatCannotCommitCostsAWriteOnlyARefusal` has one attempt. With an earlier one in doubt, a client would report that refusal as unknown.
+- `TestAVoterWhoseCopyLeftNoTraceIsReported` asks whichever node answers, and so does not show that each warns.
