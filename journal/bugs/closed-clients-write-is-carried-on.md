@@ -2,7 +2,7 @@
 
 **Who found it.** A study of 0.4.0. Every release had it.
 
-**How it showed.** redis-rb 5.4 gives up after 1 s, closes, and sends the command again on a new connection. An election takes at least 1.2 s.
+**How it showed.** redis-rb 5.4 gives up after 1 s, closes, and sends the command again on a new connection. A change of leader takes longer than that.
 At each of three kills and three pauses of a leader, all 20 clients counted twice, with no error: 120 of 120.
 
 **Cause.** The node took the close for a half-close, and carried the first copy to the new leader too.
@@ -20,16 +20,21 @@ Neither can know whether the client is still there, and no message takes a reque
 
 Handing back every slow transaction starved those on a link with a lag of 1.1 s: `txn_recovers_from_a_late_vote` failed. So a retry is patient. The runner remembers it by its ID, and a home simply waits for all that begin within 2 s.
 
-Clients that counted twice, of 60 for each kind. They ran redis-rb 4.8 with a timeout of 1 s, and rested for 0.2 s between commands. The leader was killed three times and paused three times.
+Clients that counted twice, of 60 for each kind, on a crowded machine. They rested for 0.2 s between commands. The leader was killed three times and paused three times.
+Version 5 was not at hand, so they ran redis-rb 4.8 with a timeout of 1 s. That does not resend a `MULTI`, so for the first and last rows the program did the resending, as version 5 does.
 
-| | `INCR` | Behind an `MGET` | A script | A script on two ranges |
-|---|---|---|---|---|
-| 0.4.0 | 60 | 60 | 60 | 60 |
-| The port alone | 2 | 0 | 60 | 60 |
-| With the handing back | 2 | 1 | 1 | 0 |
+| | `INCR` | Behind an `MGET` | A script | On two ranges | `MULTI` | On two ranges, whose second fails: above the first; below it |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 60 | 60 | 60 | 60 | 60 | 60; 60 |
+| The port alone | 2 | 0 | 60 | 60 | | |
+| With the handing back | 2 | 1 | 3 | 0 | 1 | 2; 7 |
 
-**What is left.** A write that had reached a log when its leader failed applies, and so does the library's second copy, as with Redis. We take the last row's four for those; the study saw 23 of 120 with callers that never rest.
-So it is if the client's timeout is under 0.5 s, or a proxy keeps the connection open. The manual names the settings that end the resending.
+The study's own load, with that library, went from 120 of 120 to 18 of 360, and **not to 0.**
+
+**What is left.** We timed 240 more such clients, of which four counted twice. One had sent its write 9 ms before the kill, so that it was probably in a log.
+The other three gave up just as the new leader began: their second copies were answered within 30 ms. A write that is sent on while its client still waits cannot be taken back, and no node knows a client's timeout.
+Redis has the same gap. The 7 in the table came in one round, and were not traced. The study saw 23 of 120 with callers that never rest.
+A write is also carried on if the client's timeout is under 0.5 s, or a proxy keeps the connection open. The manual names the settings that end the resending.
 
 **Cost.** A client that half-closes gets errors when a reply is over 0.5 s late and something has yet to be sent. A script or transaction that meets an outage takes one more round trip.
 

@@ -21,6 +21,6 @@ A padded `QUEUED` cannot help, since each has been sent before `EXEC` comes.
 
 **Fix, in 0.5.0.** The padded error and the close had failed for one reason: only on the old connection did a read tell the outcome.
 Now [any read after the write's deadline does](../decisions/reads-after-a-deadline.md), and [the error waits for that deadline](unknown-comes-before-the-deadline.md).
-So `UNKNOWN` is sent as `TRYAGAIN` is, and the rule that spared it is deleted. In a study of 0.4.0 with that change, a loop threw in 5.3, 6.2 and 6.4 on real nodes. By its source, 6.2 may throw only at its next command.
+So `UNKNOWN` is sent as `TRYAGAIN` is, and the rule that spared it is deleted. In a study of 0.4.0 with that change, a loop threw in 5.3, 6.2 and 6.4 on real nodes. We ran 5.3.7 three times with both followers paused: it threw `UNKNOWN` at 2.5 s, where it had waited out its read timeout. By its source, 6.2 may throw only at its next command.
 
 **Tests.** `TestPhpredisThrowsAtAnUnknownExecOutsideAPipeline`, and `TestAReadOnANewConnectionDoesNotPassAnUnknownWrite`, which replaces `TestAConnectionStaysOpenWhileItsWriteIsUndecided`.

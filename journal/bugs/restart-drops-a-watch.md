@@ -23,4 +23,4 @@ A `MULTI` with more behind it in the buffer is still carried out. To cut a pipel
 
 **Cost.** A `WATCH` that nobody ends makes its node's stop 2.5 s longer.
 
-**Tests.** `resp/leave_test.go`. In `TestWatchLoopsOfIoredisLoseNoCountInARollingRestart` the library itself counts on three real nodes.
+**Tests.** `resp/leave_test.go`. In `TestWatchLoopsOfIoredisLoseNoCountInARollingRestart` the library itself counts on three real nodes: before the fix, 26 transactions were confirmed and the count was 18.
