@@ -33,7 +33,7 @@ func boundsHideNoKey(t *testing.T, parts, scans int) {
 		return key
 	}
 	o := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatValueSeparation, DisableAutomaticCompactions: true}
-	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newBoundsCollector, newLongBoundsCollector}
+	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{new(spreader).newBoundsCollector, newLongBoundsCollector}
 	o.Levels[0].BlockSize, o.Levels[0].IndexBlockSize = 256, 2<<10
 	p, err := pebble.Open("", o)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
@@ -15,11 +16,12 @@ func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
 		health                  Health
 		flushMiB, compactionMiB int
 	}{
-		{"quiet", mib, Health{}, 32, 32},
-		{"busy", 64 * mib, Health{}, 256, 256},
-		{"sublevels pile up", mib, Health{Sublevels: 11}, 32, 128},
-		{"in debt", mib, Health{DebtBytes: 2 << 30}, 32, 64},
-		{"dead values pile up", mib, Health{OverdueBytes: 480 * mib}, 32, 128},
+		{"quiet", mib, Health{}, 32, 64},
+		{"busy", 64 * mib, Health{}, 128, 128},
+		{"a little behind", 64 * mib, Health{Sublevels: 6}, 128, 256},
+		{"sublevels pile up", mib, Health{Sublevels: 10}, 32, 512},
+		{"in debt", mib, Health{DebtBytes: 2 << 30}, 32, 128},
+		{"dead values pile up", mib, Health{OverdueBytes: 320 * mib}, 32, 128},
 	} {
 		var s spreader
 		start := time.Now()
@@ -37,6 +39,72 @@ func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
 				t.Errorf("%s: a wait of %v while writes are stalled", c.name, d)
 			}
 		}
+	}
+}
+
+func openInMemory(t *testing.T) *DB {
+	db, err := Open("db", Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+// flushKeys flushes keys that lie between those of any other round, and returns the work that they brought in.
+func flushKeys(t *testing.T, db *DB, round byte, keys, valueBytes int) (intake int64) {
+	var b Batch
+	for i := range keys {
+		b.Add(PutData, Home{Space: 1}, []byte{byte(i >> 8), byte(i), round}, make([]byte, valueBytes))
+	}
+	same := newLayer(1)
+	same.add(&b, 0)
+	db.Write(&b)
+	if err := db.FlushNow(); err != nil {
+		t.Fatal(err)
+	}
+	return same.work()
+}
+
+// Its values stay in their files, so it writes few bytes.
+func TestACompactionRestsForItsKeys(t *testing.T) {
+	const keys = 40_000
+	db := openInMemory(t)
+	for round := range byte(2) {
+		flushKeys(t, db, round, keys/2, separatedBytes)
+	}
+	if err := db.CompactNow(); err != nil {
+		t.Fatal(err)
+	}
+	l := &db.spreader.compactions
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if work := l.work.Load(); work < keys*keyWork || l.free.IsZero() {
+		t.Errorf("%d keys were compacted for %d of work, with rests until %v", keys, work, l.free)
+	}
+}
+
+// Otherwise flushes would fall behind a steady load of such values, until writes stall.
+func TestAFlushIsNoMoreWorkThanCameIn(t *testing.T) {
+	for _, valueBytes := range []int{0, 16, separatedBytes - 1, separatedBytes, 4096} {
+		db := openInMemory(t)
+		intake := flushKeys(t, db, 0, 4000, valueBytes)
+		if work := db.spreader.flushes.work.Load(); work > intake*5/4 || work < intake*3/4 {
+			t.Errorf("values of %d bytes came in as %d of work, and took %d to flush", valueBytes, intake, work)
+		}
+	}
+}
+
+func TestAWritePaysForNoMoreKeysThanItCanHoldAndForNoneOnAFullDisk(t *testing.T) {
+	var db DB
+	db.spreader.unpaidKeys.Store(1 << 30)
+	if first, second := db.keysWork(100), db.keysWork(100); first != 100*keyWork || second != 0 {
+		t.Errorf("two writes of 100 bytes pay %d and %d", first, second)
+	}
+	db.spreader.unpaidKeys.Store(10)
+	db.cells.Store(new([][]byte))
+	if work := db.keysWork(100); work != 0 {
+		t.Errorf("a full disk pays %d", work)
 	}
 }
 
