@@ -21,6 +21,8 @@ type checkpoints struct {
 	unsynced       map[uint64]*file
 	retired        []*file // The description names them, and the next will not.
 	retiredBytes   int64   // Of those, and of the open checkpoint's.
+	installed      []installed
+	keptStages     []string // The description's keys for them.
 
 	hashes map[string]uint64 // Of each entry of the description but its head.
 	digest uint64            // Their sum.
@@ -35,8 +37,7 @@ func (c *checkpoints) init() {
 func (c *checkpoints) retire(f *file) {
 	delete(c.unsynced, f.number)
 	c.changedFiles[f.number] = struct{}{}
-	// Frozen data was the only copy before any description named it.
-	if _, named := c.hashes[fileKey(f.number)]; !named && f.kind != frozenFile {
+	if _, named := c.hashes[fileKey(f.number)]; !named && !f.promised {
 		f.unpin()
 		return
 	}
@@ -92,14 +93,12 @@ func (s *Store) Checkpoint() (*Checkpoint, error) {
 
 func (s *Store) openCheckpoint() *Checkpoint {
 	c := &s.checkpoints
-	cp := &Checkpoint{s: s, retired: c.retired, newNames: s.dir.created.Swap(false)}
+	cp := &Checkpoint{s: s, retired: c.retired}
 	for _, number := range slices.Sorted(maps.Keys(c.unsynced)) {
 		f := c.unsynced[number]
-		f.pin()
-		cp.unsynced, c.changedFiles[number] = append(cp.unsynced, f), struct{}{}
-		if f.filling {
-			f.size.Store(toPage(f.size.Load())) // A later write that tears must not share a page with what is durable.
-		} else {
+		cp.willSync(f)
+		c.changedFiles[number] = struct{}{}
+		if !f.filling {
 			cp.ended = append(cp.ended, f)
 		}
 	}
@@ -110,12 +109,29 @@ func (s *Store) openCheckpoint() *Checkpoint {
 		h, _ := s.shelves.Get(start)
 		cp.changes = c.describe(cp.changes, shelfKey(start), describeShelf(h))
 	}
-	cp.changes = append(cp.changes, Write{Key: []byte(headKey), Value: describeHead(s.dir.lastNumber.Load(), c.digest)})
-	c.open, c.retired = true, nil
+	for _, key := range c.keptStages {
+		cp.changes = c.describe(cp.changes, key, nil)
+	}
+	s.endCheckpoint(cp)
+	c.retired, c.keptStages = nil, nil
 	clear(c.unsynced)
 	clear(c.changedFiles)
 	clear(c.changedShelves)
 	return cp
+}
+
+func (cp *Checkpoint) willSync(f *file) {
+	f.pin()
+	cp.unsynced = append(cp.unsynced, f)
+	if f.filling {
+		f.size.Store(toPage(f.size.Load())) // A later write that tears must not share a page with what is durable.
+	}
+}
+
+func (s *Store) endCheckpoint(cp *Checkpoint) {
+	c := &s.checkpoints
+	cp.changes = append(cp.changes, Write{Key: []byte(headKey), Value: describeHead(s.dir.lastNumber.Load(), c.digest)})
+	cp.newNames, c.open, c.installed = s.dir.created.Swap(false), true, nil
 }
 
 // Commit syncs the data, and then calls save, which must apply the changes to the description durably, and all or none.

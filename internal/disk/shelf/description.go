@@ -19,12 +19,14 @@ import (
 //	"f" number  a file: its kind and size, and a frozen one's span
 //	"h"         the head: the version, the last number given out, and a digest of all other entries
 //	"s" start   a shelf: its end, column, trays, base and tiers
+//	"t" number  a stage that was kept since the last checkpoint: its start, and its shelves
 //
 // The digest shows an entry that is lost, or is of another checkpoint than the rest.
 const (
 	filePrefix  = "f"
 	headKey     = "h"
 	shelfPrefix = "s"
+	stagePrefix = "t"
 )
 
 var errDescription = fmt.Errorf("%w: the description of the shelves is not that of any checkpoint", ErrDamaged)
@@ -48,7 +50,7 @@ func describeFile(f *file) []byte {
 }
 
 func (s *Store) restoreFile(key string, value []byte) error {
-	if len(key) != len(fileKey(0)) {
+	if len(key) != len(fileKey(0)) || !strings.HasPrefix(key, filePrefix) {
 		return errDescription
 	}
 	r := codec.NewReader(value)
@@ -63,6 +65,7 @@ func (s *Store) restoreFile(key string, value []byte) error {
 	case f.kind == frozenFile && s.opts.Frozen == nil:
 		return ErrNoFrozen
 	}
+	f.filling = true // Until all its users are known.
 	s.own(f)
 	return nil
 }
@@ -141,7 +144,8 @@ func Create(opts Options, save func(changes []Write) error) (*Store, error) {
 	return s, nil
 }
 
-// Open returns the store as it was at the checkpoint that description is of. It lists the directory, and neither reads nor writes a file.
+// Open returns the store as it was at the checkpoint that description is of. It lists the directory and writes nothing.
+// It reads only the indexes and tiers of shelves that kept stages cut.
 // A missing file costs only the keys that need it, and is reported when they are read.
 func Open(opts Options, description map[string][]byte) (*Store, error) {
 	s := newStore(opts)
@@ -152,7 +156,9 @@ func Open(opts Options, description map[string][]byte) (*Store, error) {
 		return nil, fmt.Errorf("open the shelves in %s: %w", opts.Dir, err)
 	}
 	for _, number := range slices.Sorted(maps.Keys(s.files)) {
-		s.review(s.files[number])
+		f := s.files[number]
+		f.filling = false
+		s.review(f)
 	}
 	s.publishStats()
 	return s, nil
@@ -176,15 +182,29 @@ func (s *Store) restore(description map[string][]byte) error {
 	}
 	s.dir.lastNumber.Store(uint64(lastNumber))
 
+	firstShelf, _ := slices.BinarySearch(keys, shelfPrefix)
+	firstStage, _ := slices.BinarySearch(keys, stagePrefix)
+	for _, key := range keys[:firstShelf] {
+		if err := s.restoreFile(key, description[key]); err != nil {
+			return err
+		}
+	}
+	if err := s.restoreShelves(keys[firstShelf:firstStage], description); err != nil {
+		return err
+	}
+	c.changedShelves, c.changedFiles = map[string]struct{}{}, map[uint64]struct{}{}
+	for _, key := range keys[firstStage:] {
+		if err := s.restoreStage(key, description[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) restoreShelves(keys []string, description map[string][]byte) error {
 	var shelves []*shelf
 	reached := ""
-	for _, key := range keys { // Files sort before shelves.
-		if strings.HasPrefix(key, filePrefix) {
-			if err := s.restoreFile(key, description[key]); err != nil {
-				return err
-			}
-			continue
-		}
+	for _, key := range keys {
 		if key != shelfKey(reached) {
 			return errDescription
 		}
@@ -198,7 +218,6 @@ func (s *Store) restore(description map[string][]byte) error {
 		return errDescription
 	}
 	s.swap(nil, shelves)
-	c.changedShelves, c.changedFiles = map[string]struct{}{}, map[uint64]struct{}{}
 	return nil
 }
 

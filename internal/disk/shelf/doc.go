@@ -16,10 +16,10 @@
 // # What it promises
 //
 //   - A read sees all of a call of Apply, Drop or Install, or none of it. A View never changes.
-//   - After a crash, Open finds exactly the data of the checkpoint whose description it is given. It reads no file.
+//   - After a crash, Open finds exactly the data of the checkpoint whose description it is given. It loads none of it.
 //   - No read gives a wrong answer, or ends early in silence. One that fails returns a ReadError, which has the span
 //     of keys that it cannot tell. A fold never replaces what it could not read.
-//   - One bad sector costs the blocks or values in it. Indexes and lists are stored twice.
+//   - One bad sector costs the blocks or values in it, or bases of under 16 KB. Indexes and lists are stored twice.
 //   - A failed write loses nothing, and may be tried again. A failed sync of shared files ends all writing.
 //
 // # What callers must do
@@ -39,6 +39,7 @@
 //	chores.go, trim.go             what to fold
 //	fold.go, pace.go               how, and how fast
 //	checkpoint.go, description.go  durability, and the start
+//	keptstages.go                  durability for stages alone
 //	base.go, basewriter.go         the format of a base
 //	file.go, record.go, check.go   the life of files; checksums; the search for damage
 //	stats.go, options.go           the measure of pressure; the shares of memory

@@ -49,6 +49,7 @@ type file struct {
 	users     map[*shelf]struct{}
 	liveBytes int64 // Of bases, as far as shelves still reach them.
 	filling   bool  // The store appends to it, and so keeps it without users.
+	promised  bool  // A description may name it even if no shelf uses it by then.
 	sparse    bool  // So much of it is dead that its users are to be folded.
 
 	// Of a tray: what clearing it would only copy again, and what failed reads keep in it, or in the next.

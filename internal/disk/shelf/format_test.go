@@ -22,6 +22,8 @@ var keepFormat = flag.Bool("shelf.keep", false, "write the present version's fil
 // The files of each version are kept, and must open for ever.
 func TestEveryVersionOfTheFormatOpens(t *testing.T) {
 	r := withEveryKindOfFile(t)
+	r.stage(350, 355, 10)
+	r.keepStages()
 	if *keepFormat {
 		var b bytes.Buffer
 		archive, files := zip.NewWriter(&b), map[string][]byte{}
@@ -129,6 +131,8 @@ func smallStore(t testing.TB) *rig {
 		r.write(r.pair(30*i, 10), r.pair(101, 10), Write{Key: keyOf(30*i + 1), Delete: true})
 		r.checkpoint()
 	}
+	r.stage(60, 62, 10)
+	r.keepStages()
 	return r
 }
 

@@ -26,6 +26,7 @@ type world struct {
 	durable   model // As of the description.
 	open      *Checkpoint
 	openModel model
+	installed []*heldStage // Since the last checkpoint began.
 	views     []heldView
 	stages    []*heldStage
 	folding   bool
@@ -316,13 +317,14 @@ func (w *world) stageSome() {
 	case w.ok(st.Install):
 		w.want.drop(st.span)
 		w.want.apply(st.added)
+		w.installed = append(w.installed, st)
 	}
 	w.stages = slices.Delete(w.stages, i, i+1)
 }
 
 func (w *world) checkpointSome() {
 	if w.open == nil {
-		w.beginCheckpoint()
+		pick(w.rng, w.beginCheckpoint, w.beginCheckpoint, w.beginKeepingStages)()
 		if w.rng.IntN(3) == 0 {
 			return
 		}
@@ -334,6 +336,22 @@ func (w *world) beginCheckpoint() {
 	w.ok(func() (err error) {
 		w.openModel = w.want.copy()
 		w.open, err = w.Checkpoint()
+		if err == nil {
+			w.installed = nil
+		}
+		return err
+	})
+}
+
+func (w *world) beginKeepingStages() {
+	w.openModel = w.durable.copy()
+	for _, st := range w.installed {
+		w.openModel.drop(st.span)
+		w.openModel.apply(st.added)
+	}
+	w.installed = nil
+	w.ok(func() (err error) {
+		w.open, err = w.KeepStages()
 		return err
 	})
 }
@@ -405,7 +423,7 @@ func (w *world) crash() {
 	}
 	w.count()
 	w.letGo()
-	w.disk, w.want, w.open = w.disk.afterCrash(w.rng), w.durable.copy(), nil
+	w.disk, w.want, w.open, w.installed = w.disk.afterCrash(w.rng), w.durable.copy(), nil, nil
 	w.opts.Columns = pick(w.rng, w.opts.Columns, 1, 3)
 	var err error
 	w.Store, err = Open(w.optionsOn(w.disk), maps.Clone(w.description))

@@ -61,6 +61,29 @@ func TestFrozenDataStaysUntilItsCopyIsDurable(t *testing.T) {
 	}
 }
 
+func TestAStageIsKeptAloneAndWhateverBecameOfIt(t *testing.T) {
+	r := newRig(t, tiny)
+	r.stage(0, 1000, 100)
+	r.checkpoint()
+	r.stage(1000, 1100, 100)
+	r.stage(1100, 1101, 100)
+	kept := r.want.copy()
+	r.write(r.pair(1, 10))
+	r.drop(spanOf(1000, 1101))
+	must(t, r.Sweep())
+	writes := r.count("write")
+	r.keepStages()
+	must(t, r.Sweep())
+	if *writes != 0 {
+		t.Fatalf("%d writes", *writes)
+	}
+	r.want = kept
+	r = r.openOn(r.disk.afterCrash(r.rng))
+	r.verify()
+	r.restart()
+	r.verify()
+}
+
 // The kernel reports a failed write once, to whoever asks first. The sync that follows then succeeds.
 func TestAFailedWriteBackFailsTheCheckpointThatItHarmed(t *testing.T) {
 	r := newRig(t, Options{})

@@ -117,7 +117,7 @@ func (s *Store) Adopt(span ranges.Span, about Size) error {
 	return s.change(func() error {
 		if !isEmpty(span) {
 			f := s.dir.newFile(s.dir.lastNumber.Add(1), frozenFile)
-			f.span = span
+			f.span, f.promised = span, true // It was the only copy before any description named it.
 			about = Size{min(max(about.Pairs, 0), mostSize), min(max(about.Bytes, 0), mostSize)}
 			s.own(f)
 			s.replace(span, s.newShelf(span, &contents{base: &base{file: f}, baseSize: about}))

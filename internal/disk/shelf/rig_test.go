@@ -194,6 +194,13 @@ func (r *rig) checkpoint() {
 	must(r, cp.Commit(r.save))
 }
 
+func (r *rig) keepStages() {
+	r.Helper()
+	cp, err := r.KeepStages()
+	must(r, err)
+	must(r, cp.Commit(r.save))
+}
+
 func (r *rig) write(writes ...Write) {
 	r.Helper()
 	must(r, r.Apply(writes))

@@ -49,7 +49,7 @@ func (st *Stage) Finish() error {
 	return st.err
 }
 
-// Install makes the stage's pairs the only ones of its span. Like any write, that is durable with the next checkpoint.
+// Install makes the stage's pairs the only ones of its span. Like any write, that is durable with the next Checkpoint. Or see KeepStages.
 // If it fails, nothing has changed, and the stage is aborted.
 func (st *Stage) Install() error {
 	defer st.Abort()
@@ -58,7 +58,11 @@ func (st *Stage) Install() error {
 	}
 	s := st.s
 	return s.change(func() error {
-		return s.takeBases(&st.w, func(bases []*newBase) { s.replace(st.span, s.shelvesOn(bases, st.span)...) })
+		return s.takeBases(&st.w, func(bases []*newBase) {
+			shelves := s.shelvesOn(bases, st.span)
+			s.checkpoints.noteInstalled(st.span, shelves)
+			s.replace(st.span, shelves...)
+		})
 	})
 }
 

@@ -21,7 +21,7 @@ type Stats struct {
 
 	// Pressure is about 1 while folds keep up. They hurry above that, and writers are slowed above 1.5.
 	Pressure float64
-	// WantsCheckpoint says that one would free much room.
+	// WantsCheckpoint says that one would free much room, or shorten the next start.
 	WantsCheckpoint bool
 
 	Reads, ReadBytes, WrittenBytes, SpilledBytes int64
@@ -73,6 +73,6 @@ func (s *Store) currentStats() *Stats {
 	}
 	stats.Pressure = max(stats.trayPressure, stats.growthPressure)
 	stats.ShortOfMemory = memory > max(room, clearingFrom*3/4) || sums.indexBytes+sums.listBytes > o.residentBytes()
-	stats.WantsCheckpoint = s.checkpoints.retiredBytes > stats.trayRoom/8
+	stats.WantsCheckpoint = s.checkpoints.retiredBytes > stats.trayRoom/8 || len(s.checkpoints.keptStages) > manyKeptStages
 	return stats
 }
