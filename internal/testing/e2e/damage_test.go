@@ -348,6 +348,13 @@ func TestOneNodeServesWhatIsSound(t *testing.T) {
 			}
 			if c.losesSystem {
 				s.refuses("there is no planner", "set", "dead-after", "7m")
+			} else {
+				eventually(t, func() error {
+					if list := s.ranges("--unavailable"); len(list) != 1 || string(list[0].Start) > string(storedKey(7, 0)) || string(list[0].End) <= string(storedKey(7, 0)) {
+						return fmt.Errorf("the unavailable keys are listed as %+v", list)
+					}
+					return nil
+				})
 			}
 			s.sameNodes()
 		})
