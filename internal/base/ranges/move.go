@@ -89,7 +89,7 @@ func (d *Descriptor) BeginMove(from, to NodeID, priority Priority) (*Descriptor,
 		return nil, fmt.Errorf("%v already has %d replicas", d.ID, MaxCopies)
 	case to == from || hasTarget:
 		return nil, fmt.Errorf("%v cannot take another replica of %v", to, d.ID)
-	case to == 0 && len(d.Replicas) <= Copies:
+	case to == 0 && len(d.Replicas) <= Copies && (len(d.Replicas) != 2 || priority != Drain): // Two outlive no more failures than one.
 		return nil, fmt.Errorf("%v cannot spare one of its %d replicas", d.ID, len(d.Replicas))
 	}
 	n := d.next()

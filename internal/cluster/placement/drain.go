@@ -23,6 +23,12 @@ func (p *Planner) CanDrain(ids ...ranges.NodeID) error {
 	rest, zones := p.where(func(n *node) bool { return n.member() && !leaving[n] }), map[*zone]*zone{}
 	// A node that holds nothing may still be where another drain is going.
 	needed = needed || someMember && slices.ContainsFunc(p.nodes, func(n *node) bool { return n.Draining && len(n.ranges) > 0 })
+	if len(rest) == 1 && rest[0].OneOfTwo && needed {
+		if !rest[0].accepts() || rest[0].Provisional {
+			return fmt.Errorf("%v would have the only copy, and is not a live node with room; see `drover status`", rest[0].ID)
+		}
+		return nil
+	}
 	if len(rest) < p.copies && needed {
 		return fmt.Errorf("only %d nodes would be left for the %d replicas of each range; add a node first", len(rest), p.copies)
 	}

@@ -492,3 +492,22 @@ func TestNoMoveIsCountedThatHasNowhereToGo(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAClusterThatNeverHadThreeNodesIsDrainedToOne(t *testing.T) {
+	for _, oneOfTwo := range []bool{true, false} {
+		m := newModel(t, 1)
+		m.join(2)
+		m.create(10, 0, on(1, 2))
+		for id := ranges.NodeID(1); id <= 2; id++ {
+			m.set(id, func(n *Node) { n.OneOfTwo = oneOfTwo })
+		}
+		if m.CanDrain(1, 2) == nil || (m.CanDrain(1) == nil) != oneOfTwo {
+			t.Errorf("one of two: %v; the drain of one gets %v, and of both %v", oneOfTwo, m.CanDrain(1), m.CanDrain(1, 2))
+		}
+		m.set(1, drained)
+		m.run(time.Minute)
+		if left := m.Totals(1).Replicas; (left == 0) != oneOfTwo {
+			t.Errorf("one of two: %v; %d replicas are left", oneOfTwo, left)
+		}
+	}
+}
