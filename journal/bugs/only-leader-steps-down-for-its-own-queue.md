@@ -7,7 +7,7 @@ The one node with all data stepped down in 6 of 6 rounds, from up to seven of ei
 1. It had sent nothing. Its reads of the log wait while the link to that node is full, and the voter had acknowledged all that it had got. That was all six steps down in two rounds.
 2. With that mended, one range in most rounds still stepped down. Its append had been on its way for 2 s, while small probes were answered at once. Bulk has a connection of its own, which shares the link with the snapshots that 0.4.0's skips bring.
 
-**Fix.** A voter's silence does not count while its entries wait to be read, or while a probe behind its bulk has been unanswered for under 3 s. That is only if no third voter that answers has all that has committed.
+**Fix.** A voter's silence does not count while its entries wait to be read, or while a probe waits behind its bulk and that connection has stood still for under 3 s. That is only if no third voter that answers has all that has committed.
 The silence stands still and does not begin again, so appends that are lost still add up to 2 s.
 
 | Considered | Why not |
@@ -19,10 +19,13 @@ The silence stands still and does not begin again, so appends that are lost stil
 |---|---|---|
 | Before | 4, 2 | 9.0, 5.6 |
 | The first cause mended | 1, 0, 1, 1, 1, 1 | 7.1, 0.5, 7.6, 6.7, 6.2, 8.7 |
-| Both | 0, 0, 0, 0 | 5.4, 1.5, 6.3, 6.3 |
+| Both, with the 3 s counted from the oldest probe | None in 11 rounds, and 2 in one | 0.8 to 7.2, and once 13.8 |
+| Both, as now | 0, 0, 0, 0 | 6.9, 8.3, 6.5, 5.8 |
+
+That one round was not traced. But another draw of a script showed that a long queue which moves outlasts its oldest probe's 3 s, so they now count from the last answer.
 
 The machine was shared, so the times are rough. The silence that is left is [the wait for the backlog](majority-waits-for-a-backlog.md).
 
 **Why the simulator missed it.** Its links never had anything unsent. A throttled one now does.
 
-**Tests.** `only_leader_waits_for_its_link` and `only_leader_waits_for_its_bulk`. Both fail with the kept bug `backlog-deposes-leader`, which is the old rule.
+**Tests.** The three scripts `only_leader_waits_*`. They fail with the kept bug `backlog-deposes-leader`, which is the old rule.
