@@ -18,9 +18,9 @@ import (
 
 func chaosCommand() *cobra.Command {
 	var (
-		opts                        chaos.Options
-		reads, recheck, upgradeFrom string
-		timeout                     time.Duration
+		opts                 chaos.Options
+		recheck, upgradeFrom string
+		timeout              time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:     "chaos [--seed N] [--for T]",
@@ -59,7 +59,7 @@ A run that fails leaves its history, its logs and pictures in a directory.
 			if err != nil {
 				return err
 			}
-			opts.Log, opts.Flags = os.Stdout, []string{"--reads", reads}
+			opts.Log = os.Stdout
 			fmt.Printf("Seed %d, for %v.\n", opts.Seed, opts.For)
 			result, err := chaos.Run(cmd.Context(), opts)
 			if err != nil {
@@ -79,7 +79,6 @@ A run that fails leaves its history, its logs and pictures in a directory.
 	f.DurationVar(&opts.For, "for", 2*time.Minute, "how long to keep injecting faults")
 	f.StringSliceVar(&opts.Faults, "faults", nil, "inject only the faults with these `names`")
 	f.StringVar(&opts.Dir, "dir", "", "the `directory` to work under (default: the temporary one)")
-	f.StringVar(&reads, "reads", "quorum", "how the nodes serve reads: quorum or lease")
 	f.StringVar(&upgradeFrom, "upgrade-from", "", "begin at this `version`, built from git history, or with the drover-lab at this path")
 	f.BoolVar(&opts.Keep, "keep", false, "leave the history and the logs even if the run passes")
 	f.StringVar(&recheck, "recheck", "", "judge the history that a run left in this `directory`")

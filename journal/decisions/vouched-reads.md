@@ -5,7 +5,7 @@ The script `stopped_clock_gives_no_stale_read` had shown that as an expected fai
 It did not even take a freeze. `CLOCK_BOOTTIME` follows a time daemon's slewing, chrony may slew by 8.3%, and the lease's margin is 3.1%. That case is from reading, and was not run with a real daemon.
 
 **The limit.** Two followers may elect a leader by themselves. A leader that has heard from neither since a read was sent cannot tell that from its own freeze. So a read needs a later message from a follower, or some other clock.
-[protocol.md](../../docs/internals/protocol.md#who-vouches-for-the-lease) has the rule that we chose.
+docs/internals/protocol.md at `d3f6937f` has the rule that we chose. [A later decision](reads-leave-the-loop.md) deleted it.
 
 ## The options
 | Option | What it leaves | Cost | Verdict |

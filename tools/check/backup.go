@@ -93,7 +93,6 @@ func (r *run) restore(b backup, nodes int, before func(spare *run) (after func()
 // backupUnderFaults takes a backup amid faults, splits and moves, and restores it in spite of more.
 func backupUnderFaults(r *run) {
 	r.proxied = true
-	r.varyReads()
 	r.found(4)
 	r.preload()
 	r.do("set", "move-rate", "700KB")

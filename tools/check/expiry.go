@@ -33,19 +33,9 @@ func (r *run) split(name string) {
 	}
 }
 
-// varyReads has the nodes read under leases if the seed is odd.
-func (r *run) varyReads() {
-	if *seed%2 != 0 {
-		useLeases(r)
-	}
-}
-
-func useLeases(r *run) { r.nodeFlags = append(r.nodeFlags, "--reads", "lease") }
-
 // expiryUnderFaults runs all commands through moves, splits, faults, and the death of all nodes at once.
 func expiryUnderFaults(r *run) {
 	r.proxied = true
-	r.varyReads()
 	r.found(4)
 	r.preload()
 	r.do("set", "move-rate", "400KB")

@@ -58,7 +58,6 @@ func replicasChangeUnderFaults(r *run) {
 // twoOfFiveLost strikes two of six nodes at once, amid moves, splits and transactions. Every range must go on.
 func twoOfFiveLost(r *run) {
 	r.proxied = true
-	r.varyReads()
 	foundWithFiveCopies(r, 6)
 	r.startLoad()
 	b := openBank(r)

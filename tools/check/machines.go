@@ -54,7 +54,6 @@ func (n *node) reboot() {
 
 // clocksThatDisagree reboots a machine within its lease, and cuts it off once it leads again, while keys expire and replicas move.
 func clocksThatDisagree(r *run) {
-	useLeases(r)
 	r.proxied, r.offsetClocks = true, true
 	r.found(3)
 	r.addNodes(1)

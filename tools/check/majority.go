@@ -61,7 +61,7 @@ func noMajority(r *run) {
 			for _, op := range r.recorded() {
 				var b int
 				fmt.Sscanf(op.Key, "%d/", &b)
-				// A write needs a majority's disks at once. A read may go on under its lease.
+				// A write needs a majority's disks at once. A read needs only its word.
 				if op.Outcome == history.Done && slices.Contains(lost, b) && op.Kind != history.Get && op.Call > struck+100*time.Millisecond {
 					r.fail("WRONG ANSWER: written without a majority: %v", op)
 				}

@@ -77,7 +77,6 @@ func bothEndsOfAMoveFail(r *run) {
 // twoFaultsAmidMoves strikes any two of five nodes. The ranges that had at most one of them must go on.
 func twoFaultsAmidMoves(r *run) {
 	r.proxied, r.diskSize = true, 2<<30
-	r.varyReads()
 	r.found(5)
 	r.preload()
 	r.spreadOut(10 * time.Millisecond)
@@ -153,7 +152,6 @@ func plannerKilledAmidSplits(r *run) {
 // twoZombies pauses one node and then another, each until its replicas are replaced. They wake together, as a majority
 // of many old voter sets. At first they reach only each other, and the clients that still believe in them.
 func twoZombies(r *run) {
-	r.varyReads()
 	r.found(5)
 	r.preload()
 	r.do("set", "dead-after", "10s")

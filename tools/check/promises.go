@@ -89,7 +89,7 @@ var aims = map[string]string{
 	"restore-race":                                              "D38",
 	"expiry-outage disk-power":                                  "D29 D30",
 	"expiry-outage backup":                                      "D51",
-	"reads-unvouched":                                           "D52",
+	"reads-unconfirmed":                                         "D52",
 	"redis-paused-node":                                         "D53",
 	"redis-multi":                                               "D8",
 	"transactions transactions-power":                           "D57 D58 D59",

@@ -163,10 +163,9 @@ func oldImageAfterAReboot(all bool) func(*run) {
 	}
 }
 
-// unvouchedReads cuts off a leader, and reads through its own Redis port while its lease lasts. No other clock
-// vouches for those reads, and no follower can confirm them, so none may be served.
-func unvouchedReads(r *run) {
-	useLeases(r)
+// unconfirmedReads cuts off a leader, and reads through its own Redis port while its lease lasts.
+// No follower can confirm those reads, so none may be served.
+func unconfirmedReads(r *run) {
 	r.proxied = true
 	r.found(3)
 	r.startLoad()

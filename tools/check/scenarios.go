@@ -114,7 +114,6 @@ func faultsDuringGrowth(r *run) {
 
 func faultsDuringDrain(r *run) {
 	r.proxied = true
-	useLeases(r)
 	r.found(6)
 	r.preload()
 	r.do("set", "move-rate", "200KB")

@@ -120,7 +120,6 @@ func slowAndDead(r *run) {
 // slowInTurn hunts for stale reads: each node is slowed until it is losing its leaderships,
 // and then paused or cut off for about a lease, while clients go on asking it.
 func slowInTurn(r *run) {
-	useLeases(r)
 	r.proxied = true
 	r.found(3)
 	r.startLoad()

@@ -236,7 +236,6 @@ func (b *bank) close() {
 // transactionsUnderFaults strikes while transactions are in flight, amid moves, splits and clients that die.
 func transactionsUnderFaults(r *run) {
 	r.proxied = true
-	r.varyReads()
 	r.found(4)
 	r.startLoad()
 	b := openBank(r)

@@ -36,7 +36,6 @@ func (n *node) install(program string, how syscall.Signal) {
 
 // rollingUpgrade goes forward, back and forward again while replicas move between the versions, and finishes while a node fails.
 func rollingUpgrade(r *run) {
-	r.varyReads()
 	r.foundOld(4)
 	r.preload()
 	r.do("set", "move-rate", "300KB")

@@ -26,7 +26,7 @@ func upCommand() *cobra.Command {
 		Long: `Run a cluster on this machine, one process per node, until Ctrl-C.
 
 Run again, it has its data. Run again with more nodes, it grows.`,
-		Example: "  drover up\n  drover up --nodes 5 --dir /tmp/herd -- --reads lease",
+		Example: "  drover up\n  drover up --nodes 5 --dir /tmp/herd -- --memory 1GiB",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return UsageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))

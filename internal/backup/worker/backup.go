@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/backup/archive"
@@ -24,9 +23,6 @@ import (
 
 // partTime ends a part that is slow to fill, so that progress shows and a failure loses little.
 const partTime = 5 * time.Second
-
-// pageBuffers hold one page of a scan, unless its last pair is large.
-var pageBuffers = sync.Pool{New: func() any { return new([wire.ScanPageBytes + flow.ChunkBytes]byte) }}
 
 // A WriteRequest asks for one part of a backup.
 type WriteRequest struct {
@@ -77,10 +73,8 @@ func (w *Worker) fillPart(ctx context.Context, req WriteRequest, dated clock.Tim
 		return written, err
 	}
 	err = w.inSlot(ctx, func(content *bytes.Buffer) error {
-		page := pageBuffers.Get().(*[wire.ScanPageBytes + flow.ChunkBytes]byte)
-		defer pageBuffers.Put(page)
 		e := &exporter{
-			Config: w.cfg, out: archive.NewPartWriter(req.Backup, content), page: page[:0],
+			Config: w.cfg, out: archive.NewPartWriter(req.Backup, content),
 			pacer: pacer{ctx: ctx, wait: w.cfg.Node.PaceOut}, began: clock.Now(), dated: dated,
 		}
 		written.Dated, written.Machine = dated, clock.ThisMachine()
@@ -137,7 +131,6 @@ func (w *Worker) store(ctx context.Context, url string, file archive.File, conte
 type exporter struct {
 	Config
 	out          *archive.PartWriter
-	page         []byte
 	pacer        pacer
 	began, dated clock.Time
 }
@@ -214,7 +207,7 @@ func (e *exporter) scan(ctx context.Context, span archive.Span) (wire.Response, 
 		return wire.Response{Code: wire.WrongRange}, nil
 	}
 	req := wire.Request{Op: wire.Scan, Range: route.Desc.ID, Key: key, End: []byte(span.End), Options: wire.Options{Flags: wire.ReturnTTL}}
-	page, err := e.Node.Read(ctx, &req, e.page)
+	page, err := e.Node.Read(ctx, &req)
 	if page.Route == nil {
 		page.Route = &route
 	}

@@ -25,7 +25,7 @@ func (n *pausingNode) Locate([]byte) (ranges.Route, bool) {
 	return ranges.Route{Desc: &ranges.Descriptor{}}, true
 }
 
-func (n *pausingNode) Read(context.Context, *wire.Request, []byte) (wire.Response, error) {
+func (n *pausingNode) Read(context.Context, *wire.Request) (wire.Response, error) {
 	page := wire.Response{Pairs: []wire.Pair{{Key: []byte("k")}}, Value: codec.AppendInt(nil, n.deadline.Sub(clock.Now()).Milliseconds())}
 	if n.pauses > 0 {
 		n.pauses--

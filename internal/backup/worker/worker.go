@@ -61,7 +61,7 @@ type Node interface {
 	Locate(key []byte) (ranges.Route, bool)
 	// Read serves a linearizable read from the node's own replica of req.Range, or refuses it as the
 	// node would refuse a client. The response may use buf.
-	Read(ctx context.Context, req *wire.Request, buf []byte) (wire.Response, error)
+	Read(ctx context.Context, req *wire.Request) (wire.Response, error)
 	// Hold is store.NewHold. The caller closes the share.
 	Hold(ctx context.Context, limit time.Duration) (*instant.Share, Release, error)
 	// Agreed converts a reading of the node's clock to the one by which it ages keys.

@@ -22,9 +22,6 @@ const Precision = time.Millisecond
 // A Machine names one boot of one kernel, and so one clock. Zero means that it is not known.
 type Machine uint64
 
-// Apart reports whether m and other are known to have different clocks.
-func (m Machine) Apart(other Machine) bool { return m != 0 && other != 0 && m != other }
-
 // ThisMachine returns the Machine whose clock Now reads.
 func ThisMachine() Machine {
 	if s := substitute.Load(); s != nil {

@@ -113,6 +113,7 @@ func messages() []Message {
 		{Kind: KindSum, Range: 9, From: 1, To: 2, Sum: new(filled[Sum]())},
 		{Kind: KindAskEntry, Range: 9, From: 1, To: 2, Extra: filled[Extra]()},
 		{Kind: KindHeartbeat, Heartbeat: new(filled[Heartbeat]())},
+		{Kind: KindConfirm, Confirm: new(filled[Confirm]())},
 		{Kind: KindProbe, Probe: new(filled[Probe]())},
 		{Kind: KindForward, Forward: &forward},
 		{Kind: KindAnswer, Forward: &answer},
@@ -200,6 +201,18 @@ func FuzzLeads(f *testing.F) {
 		f.Fatalf("got %v, %v", got, err)
 	}
 	fuzz(f, leads, (*Leads).Append, ReadLeads)
+}
+
+func FuzzSupports(f *testing.F) {
+	fuzz(f, []Supports{nil, {{2, 7}, {300, 1 << 40}}}, (*Supports).Append, func(r *codec.Reader) Supports { return ReadSupports(r, nil) })
+}
+
+func FuzzBasis(f *testing.F) {
+	bases := []Basis{{}, {Need: 1, Len: 2, Followers: [...]Support{{2, 7}, {300, 1 << 40}, ranges.MaxCopies - 2: {}}}}
+	fuzz(f, bases, (*Basis).Append, func(r *codec.Reader) (b Basis) {
+		b.Read(r)
+		return b
+	})
 }
 
 func FuzzMessage(f *testing.F) {

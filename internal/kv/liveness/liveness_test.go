@@ -48,9 +48,6 @@ func (p *pair) now(i int) clock.Time {
 
 func (p *pair) peer(i int) *Peer { return p.ends[i].Peer(ranges.NodeID(2 - i)) }
 
-// vouched leaves it to the first end's own clock to tell whether support lasts.
-func (p *pair) vouched() clock.Voucher { return clock.Voucher{From: 1, By: 1} }
-
 func (p *pair) run(d time.Duration) {
 	for range d / time.Millisecond {
 		p.elapsed += time.Millisecond
@@ -65,6 +62,12 @@ func (p *pair) run(d time.Duration) {
 	}
 }
 
+// relies is what a node of 0.4.0 that reads under leases goes by.
+func (p *pair) relies(epoch wire.Epoch) bool {
+	s := p.peer(0).support.Load()
+	return s.epoch == epoch && s.holds(p.now(0))
+}
+
 func TestLeaseEndsBeforeItsSupport(t *testing.T) {
 	p, rng := newPair(), rand.New(rand.NewPCG(1, 2))
 	epochs := map[wire.Epoch]bool{}
@@ -73,7 +76,7 @@ func TestLeaseEndsBeforeItsSupport(t *testing.T) {
 			p.ends[rng.IntN(2)].deaf = rng.IntN(2) == 0
 		}
 		p.run(time.Millisecond)
-		if epoch := p.peer(0).Epoch(); p.peer(0).Supports(epoch, p.now(0), p.vouched()) {
+		if epoch := p.peer(0).Epoch(); p.relies(epoch) {
 			epochs[epoch] = true
 			if p.peer(1).GivenEpoch() != epoch {
 				t.Fatalf("at %v the slow clock relies on epoch %d, which has ended", p.elapsed, epoch)
@@ -104,7 +107,7 @@ func TestRestartWaitsOutForgottenSupport(t *testing.T) {
 	for p.now(1) < p.ends[1].VotesFrom() {
 		p.run(time.Millisecond)
 	}
-	if p.peer(0).Supports(epoch, p.now(0), p.vouched()) {
+	if p.relies(epoch) {
 		t.Fatal("the restarted node may vote while its old support is relied on")
 	}
 }
@@ -136,7 +139,7 @@ func TestNodesThatShareNothingFallSilent(t *testing.T) {
 	}
 }
 
-func TestOnlyASupporterOnTheSameClockNeedsNoVoucher(t *testing.T) {
+func TestAPeerOnTheSameClockIsToldFromAClone(t *testing.T) {
 	for name, c := range map[string]struct {
 		machines [2]clock.Machine
 		ahead    time.Duration // The second end's clock.
@@ -155,9 +158,8 @@ func TestOnlyASupporterOnTheSameClockNeedsNoVoucher(t *testing.T) {
 		p.start(0, 1)
 		p.start(1, 1)
 		p.run(time.Second)
-		epoch := p.peer(0).Epoch()
-		if !p.peer(0).Supports(epoch, p.now(0), p.vouched()) || p.peer(0).Supports(epoch, p.now(0), clock.Voucher{}) != c.want {
-			t.Errorf("%s: without a voucher, support should count: %v", name, c.want)
+		if got := p.peer(0).support.Load().sameClock; got != c.want {
+			t.Errorf("%s: the same clock: %v", name, got)
 		}
 	}
 }

@@ -15,9 +15,6 @@ import (
 
 const start = clock.Time(time.Hour)
 
-// sentAtStart vouches for a request that was sent then.
-var sentAtStart = clock.Voucher{From: 1, By: start}
-
 type noWatcher struct{}
 
 func (noWatcher) Withdrawn(ranges.NodeID) {}
@@ -52,16 +49,10 @@ func TestALeaseNeedsAMajorityOfEachVoterSet(t *testing.T) {
 				followers = append(followers, view.Follower{ID: member.ID, Peer: peers.Peer(member.Node), Epoch: answered})
 			}
 			l := newLease(1, replicas, followers, 0, ranges.Span{})
-			if got := l.holds(start.Add(liveness.SupportDuration/2), sentAtStart); got != c.want {
-				t.Errorf("holds = %v", got)
+			if got := l.Confirmed(start - 1); got != c.want {
+				t.Errorf("Confirmed = %v", got)
 			}
-			if got := l.confirmedAfter(start - 1); got != c.want {
-				t.Errorf("confirmedAfter = %v", got)
-			}
-			if l.holds(start.Add(liveness.SupportDuration*98/100), sentAtStart) {
-				t.Error("the lease leaves no margin for two clocks that each drift by 1%")
-			}
-			if l.confirmedAfter(start) {
+			if l.Confirmed(start) {
 				t.Error("a heartbeat that had already left confirms a read")
 			}
 		})

@@ -71,10 +71,10 @@ func (p *scanPage) add(key, stored []byte) bool {
 		}
 		return false
 	}
-	value, ttl, lookup := p.at.open(stored)
-	if lookup != Found {
+	value, ttl, state := p.at.open(stored)
+	if state != live {
 		p.bytes += len(key) + len(stored) // So a page does bounded work, and may be empty.
-		p.overdue = lookup == overdue
+		p.overdue = state == due
 		return !p.overdue
 	}
 	if p.keysOnly {

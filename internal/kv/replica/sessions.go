@@ -9,16 +9,16 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica/sessions"
 )
 
-// answerClock answers wire.AskClock. A leader whose clock has lost time cannot tell how long ago it was last supported, so an answer
-// that nobody vouches for waits among the reads to be confirmed. Late voters would make that cost the write most of its time.
+// answerClock answers wire.AskClock. A leader whose clock has lost time cannot tell how long ago it was last supported, so the answer
+// waits among the reads to be confirmed. Late voters would make that cost the write most of its time.
 func (r *Replica) answerClock(c call) {
 	l := r.reader.lease.Load()
-	if l == nil || !l.confirmedAfter(r.env.Now().Add(-sessions.ShortRetryWindow)) {
+	if l == nil || !l.Confirmed(r.env.Now().Add(-sessions.ShortRetryWindow)) {
 		r.calls.refuse(c, wire.Unavailable) // After a pause it may have been deposed long ago, and the stamp be too old for a retry.
 		return
 	}
 	resp := wire.Response{Clock: r.lead.expiry.Stamp()}
-	if l.holds(r.env.Now(), c.req.Voucher) || r.lead.health.NeedsLateVoter() {
+	if r.lead.health.NeedsLateVoter() {
 		r.calls.answer(c, resp)
 		return
 	}
@@ -47,7 +47,7 @@ func (r *Replica) deleteForgotten() {
 // lies between. A reading that falls short for that still passes every session of the range, until one that is used after it has been forgotten.
 func (r *Reader) Lead(now clock.Time) (ranges.Term, time.Duration) {
 	l := r.lease.Load()
-	if l == nil || l.closed || !l.confirmedAfter(now.Add(-sessions.ShortRetryWindow)) {
+	if l == nil || l.closed || !l.Confirmed(now.Add(-sessions.ShortRetryWindow)) {
 		return 0, 0
 	}
 	return l.term, min(l.origin.Estimate(r.env.Peers.Agreed(now)), r.stored()+wire.LeadsLast) + time.Millisecond

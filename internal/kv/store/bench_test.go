@@ -58,7 +58,7 @@ func BenchmarkWrite(b *testing.B) {
 func lagging(m *member) { m.lag = 300 * time.Millisecond }
 func lossy(m *member)   { m.loss = 0.1 }
 
-// BenchmarkGet measures what a read under a lease costs, apart from the engine's own work.
+// BenchmarkGet measures what a tentative answer costs, apart from the engine's own work.
 func BenchmarkGet(b *testing.B) {
 	for name, count := range map[string]int{"cold": 8750, "hot": 1} {
 		b.Run(name, func(b *testing.B) {
@@ -69,7 +69,8 @@ func BenchmarkGet(b *testing.B) {
 			for b.Loop() {
 				i := t.rand.IntN(count)
 				binary.BigEndian.PutUint64(key, uint64(i))
-				if _, lookup := t.leaders[i].store.TryGet(ranges.FirstRange+ranges.RangeID(i), key, nil, t.now, clock.Voucher{From: 1, By: t.now}); lookup != replica.Found {
+				req := wire.Request{Op: wire.Get, Range: ranges.FirstRange + ranges.RangeID(i), Key: key}
+				if _, _, lookup := t.leaders[i].store.Peek(&req, nil, t.now); lookup != replica.Answered {
 					b.Fatalf("a read ends as %d", lookup)
 				}
 			}

@@ -34,7 +34,7 @@
 //	loop.go, shard.go  scheduling of the replicas
 //	tend.go            what runs alone
 //	route.go, early.go incoming messages and requests
-//	readable.go        reads under a lease, off the loop (package replica checks the lease)
+//	readable.go        reads off the loop; valuereads.go bounds those on it
 //	create.go          bootstrap, restart, splits and snapshots
 //	removal.go         tombstones, and deletion of data
 //	leftover.go        data from before a split that this node missed

@@ -32,3 +32,8 @@ func (s *Store) sendHeartbeat(to ranges.NodeID, heartbeat *wire.Heartbeat) {
 	s.messagesSent.Add(1)
 	s.env.Send(to, &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: heartbeat})
 }
+
+func (s *Store) sendConfirm(to ranges.NodeID, m wire.Confirm) {
+	s.messagesSent.Add(1)
+	s.env.Send(to, &wire.Message{Kind: wire.KindConfirm, Confirm: &m})
+}

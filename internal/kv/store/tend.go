@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
 const (
@@ -70,9 +69,7 @@ type scheduler struct {
 	tendAt   atomic.Int64 // A clock.Time: when the store next has something to tend.
 	tendBy   atomic.Int64 // A clock.Time: when a loop must stop the others for it.
 
-	readsWait         atomic.Bool // Some replica is in awaitingHeartbeat.
-	awaitingHeartbeat []*replica.Replica
-	running           []func() // The posts that are being run.
+	running []func() // The posts that are being run.
 
 	mu           sync.Mutex
 	posted       []func()
@@ -180,12 +177,4 @@ func (t *scheduler) electionSlot(now clock.Time, lagging bool) clock.Time {
 	defer t.mu.Unlock()
 	t.nextElection = max(t.nextElection, now.Add(-electionBurst*electionGap)).Add(gap)
 	return t.nextElection
-}
-
-// wakeAll wakes the replicas, and returns the emptied list.
-func wakeAll(replicas []*replica.Replica) []*replica.Replica {
-	for _, r := range replicas {
-		r.Wake()
-	}
-	return emptied(replicas)
 }

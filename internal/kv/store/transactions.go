@@ -3,9 +3,7 @@ package store
 import (
 	"time"
 
-	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/replica/txn"
 )
 
@@ -17,11 +15,3 @@ func (h *host) Call(req wire.Request, timeout time.Duration, done func(wire.Resp
 
 // Transactions returns what the store's leaders share about transactions. Any goroutine may use it.
 func (s *Store) Transactions() *txn.Shared { return &s.node.Transactions }
-
-// TryVersion is TryGet for a Get with wire.ReturnVersion.
-func (s *Store) TryVersion(req *wire.Request, buf []byte, now clock.Time) (wire.Response, replica.Lookup) {
-	if r := s.readable.get(req.Range); r != nil {
-		return r.Reader().TryVersion(req, buf, now)
-	}
-	return wire.Response{}, replica.Unleased
-}

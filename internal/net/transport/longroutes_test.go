@@ -48,7 +48,7 @@ func TestRefusalsLeaveOutRoutesThatDoNotFit(t *testing.T) {
 	defer conn.out.close()
 	for range refusals {
 		call := Call{client: conn, frame: new(requestFrame)}
-		call.respond(&wire.Response{Code: wire.Moved, Route: new(longRoute())})
+		call.respond(nil, &wire.Response{Code: wire.Moved, Route: new(longRoute())})
 	}
 	if queued := conn.out.queuedBytes(); queued > budget+refusals*callBytes {
 		t.Errorf("%d refusals take %d bytes", refusals, queued)

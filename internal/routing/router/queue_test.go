@@ -5,39 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/routing/router/routertest"
 )
-
-func TestOnlyGetsThatThisNodeLeadsAndCanServeStayLocal(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := routertest.New(t, 3)
-		c.Split("m")
-		c.Lead("x", 2)
-		r := New(Config{Seeds: c.Addrs(1), Dialer: bubble.Dial, Self: 1, Get: func(_ ranges.RangeID, key, _ []byte) (wire.Response, bool) {
-			return wire.Response{}, string(key) != "declined"
-		}})
-		defer r.Close()
-		if err := r.Warm(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		for _, step := range []struct {
-			req  wire.Request
-			path string
-		}{{get("a"), ""}, {get("declined"), "n1"}, {increment("a"), "n1"}, {get("x"), "n2"}} {
-			done := make(chan error, 1)
-			r.Push(alone(step.req, func(_ wire.Response, err error) { done <- err }), clock.Now())
-			if err := <-done; err != nil {
-				t.Fatal(err)
-			}
-			wantPath(t, c, step.path)
-		}
-	})
-}
 
 func TestSmallCallsDoNotWaitBehindLargeOnes(t *testing.T) {
 	large := make([]byte, wire.MaxValueBytes)

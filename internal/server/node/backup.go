@@ -59,23 +59,14 @@ func (n backupNode) PaceIn(ctx context.Context) error { return n.h.snapshots.Pac
 
 // Read bypasses the frontend, so that a backup counts neither in clients' latencies nor as the load
 // that slows snapshot pacing.
-func (n backupNode) Read(ctx context.Context, req *wire.Request, buf []byte) (wire.Response, error) {
-	resp, served, err := n.h.store.TryRead(req, buf)
-	if err != nil {
-		if ctx.Err() == nil { // Otherwise the engine may only have been closed.
-			n.h.fail(err)
-		}
-		return resp, api.Errorf(api.Unavailable, "this node cannot read its disk: %v", err)
-	} else if served {
-		return resp, nil
-	}
+func (n backupNode) Read(ctx context.Context, req *wire.Request) (wire.Response, error) {
 	answer := make(chan wire.Response, 1)
 	n.h.Do(func(s *store.Store) { s.Submit(req, func(resp wire.Response) { answer <- resp }) })
 	select {
-	case resp = <-answer:
+	case resp := <-answer:
 		return resp, nil
 	case <-ctx.Done():
-		return resp, ctx.Err()
+		return wire.Response{}, ctx.Err()
 	}
 }
 

@@ -28,13 +28,12 @@ type Config struct {
 	Zone      string
 	Version   string // This program's.
 
-	Memory      int64 // Bytes.
-	QuorumReads bool
-	Keys        *certs.Keyring // Nil for no TLS.
-	Insecure    bool           // Allows addresses beyond loopback without TLS.
-	BackupURLs  []string       // The places within which backups may be; empty for anywhere.
-	Log         *slog.Logger
-	LogQueue    *LogQueue // What Log writes to, if that is one.
+	Memory     int64          // Bytes.
+	Keys       *certs.Keyring // Nil for no TLS.
+	Insecure   bool           // Allows addresses beyond loopback without TLS.
+	BackupURLs []string       // The places within which backups may be; empty for anywhere.
+	Log        *slog.Logger
+	LogQueue   *LogQueue // What Log writes to, if that is one.
 
 	Platform Platform
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/confirm"
+	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/store"
 	"github.com/drover-kv/drover/internal/net/admission"
@@ -29,28 +31,33 @@ type stuckDisk chan struct{}
 
 func (stuckDisk) Prefetch(store.Reads) {}
 
-func (stuckDisk) TryGet(_ ranges.RangeID, key, buf []byte, _ clock.Time, _ clock.Voucher) ([]byte, replica.Lookup) {
-	if string(key) == "cached" {
-		return append(buf, key...), replica.Found
+// alone is the basis of a range that has no other voter.
+var alone = func() *confirm.Basis {
+	b := new(confirm.Basis)
+	b.Init(1, []ranges.Replica{{ID: 1, Node: 1, Role: ranges.Voter}})
+	return b
+}()
+
+func (stuckDisk) Peek(req *wire.Request, buf []byte, _ clock.Time) (wire.Response, *confirm.Basis, replica.Lookup) {
+	if req.Op == wire.Get && string(req.Key) == "cached" {
+		return wire.Response{Value: append(buf, req.Key...)}, alone, replica.Answered
 	}
-	return buf, replica.Uncached
+	return wire.Response{}, alone, replica.Uncached
 }
 
-func (stuckDisk) TryScan(*wire.Request, []byte, clock.Time) (wire.Response, replica.Lookup) {
-	return wire.Response{}, replica.Uncached
-}
-
-func (d stuckDisk) TryRead(req *wire.Request, _ []byte) (wire.Response, bool, error) {
+func (d stuckDisk) Fetch(req *wire.Request, _ []byte) (wire.Response, *confirm.Basis, replica.Lookup, error) {
 	if string(req.Key) == "stuck" {
 		<-d
 	}
-	return wire.Response{Value: req.Key}, true, nil
+	return wire.Response{Value: req.Key}, alone, replica.Answered, nil
 }
 
 // serveStuck connects to a node with so many readers, and a stuckDisk.
 func serveStuck(t *testing.T, readers int) (_ *transport.Conn, unstick func()) {
 	stuck := make(stuckDisk)
-	d := &nativeFrontend{loop: newTestLoop(t, nil), readers: newPool(readers), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry()), store: stuck}
+	confirmer := confirm.NewConfirmer(liveness.New(1, 0, clock.Now(), nil), nil)
+	d := &nativeFrontend{readPath: readPath{loop: newTestLoop(t, nil), readers: newPool(readers), quota: quota.OrDefault(nil), store: stuck, confirmer: confirmer}}
+	d.loop.meter = newMeter(prometheus.NewRegistry())
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -112,9 +119,3 @@ func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 		}
 	}
 }
-
-func (stuckDisk) TryVersion(*wire.Request, []byte, clock.Time) (wire.Response, replica.Lookup) {
-	return wire.Response{}, replica.Uncached
-}
-
-func (stuckDisk) Serves(ranges.RangeID, clock.Time) bool { return true }

@@ -167,7 +167,7 @@ func keepWriting(t *testing.T, l *loop) {
 	l.meter = newMeter(prometheus.NewRegistry())
 	go func() {
 		for clock.Sleep(t.Context(), longRound) {
-			l.submit([]submission{{call: new(transport.Call)}})
+			l.take([]submission{{call: new(transport.Call)}})
 		}
 	}()
 }

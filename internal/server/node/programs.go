@@ -41,10 +41,10 @@ func (n programNode) SpanOf(key []byte) ranges.Span {
 func (f *nativeFrontend) evaluate(s submission) {
 	f.loop.open.Add(1) // A node that stops waits for those.
 	req, reply := &s.call.Request, func(resp wire.Response) {
-		f.finish(s, resp, (*transport.Call).Reply)
+		f.loop.finish(s, resp, (*transport.Call).Reply)
 		f.loop.open.Add(-1)
 	}
-	if req.Forward || f.store.Serves(req.Range, clock.Now()) {
+	if req.Forward || f.serves(req.Range, clock.Now()) {
 		f.programs.Run(req, reply)
 		return
 	}

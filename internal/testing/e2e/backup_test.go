@@ -265,7 +265,7 @@ func (c cluster) moveLeader(key string) {
 }
 
 func TestBadBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
-	c := start(t, localcluster.Options{Flags: []string{"--reads", "quorum"}})
+	c := start(t, localcluster.Options{})
 	want := c.fill(300, 1000)
 	single := c.another(localcluster.Options{Nodes: 1})
 	dir := filepath.Join(t.TempDir(), "backup")
@@ -477,13 +477,12 @@ func TestBackupAndRestoreInAClusterThatIsStillAtAnOldVersion(t *testing.T) {
 	u.contents().mustEqual(t, dataset{"k": "v"})
 }
 
-// Without a lease, a backup's scans pass through the store.
-func TestBackupWithoutLeasesDuringAnUpgrade(t *testing.T) {
+func TestBackupDuringAnUpgradeIsRestoredAfterIt(t *testing.T) {
 	u := startUpgrade(t, 1)
 	u.run("put", "k", "v")
 	n := u.Node(0)
 	check(t, n.Stop(testContext(t)))
-	n.Binary, n.Flags = u.current, append(n.Flags, "--reads", "quorum")
+	n.Binary = u.current
 	u.startNodes(n)
 	dir := "file://" + t.TempDir()
 	u.run("backup", "--to", dir)

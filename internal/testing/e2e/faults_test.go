@@ -57,39 +57,35 @@ func TestKillingAllNodesLosesNothing(t *testing.T) {
 }
 
 func TestAPausedLeaderGivesNoStaleRead(t *testing.T) {
-	for _, reads := range []string{"lease", "quorum"} {
-		t.Run(reads, func(t *testing.T) {
-			c := start(t, localcluster.Options{Flags: []string{"--reads", reads}})
-			l := c.load()
-			leader := c.leaderOf(key(1))
-			// Each connection is a runner in the race with the leader's own loop.
-			asks, id := make([]func(string) func() wire.Response, 64), c.ranges("--key", key(1))[0].ID
-			for i := range asks {
-				asks[i] = directReader(t, leader, id)
-			}
-			leader.Pause()
-			until := time.Now().Add(*pause)
-			l.advances()
-			time.Sleep(time.Until(until))
-
-			// These wait in the leader's socket, so they are the first thing that
-			// it sees on waking, before any news that it has been replaced.
-			var answers []func() wire.Response
-			called := time.Since(l.began)
-			const keys = loadKeys / loadRanges
-			for i, ask := range asks {
-				answers = append(answers, ask(key(i%keys)))
-			}
-			time.Sleep(20 * time.Millisecond)
-			leader.Resume()
-			for i, answer := range answers {
-				op := lincheck.Begin(loadClients, &wire.Request{Op: wire.Get, Key: []byte(key(i % keys))}, called)
-				op.Finish(new(answer()), time.Since(l.began))
-				l.record.Add(op)
-			}
-			l.finish()
-		})
+	c := start(t, localcluster.Options{})
+	l := c.load()
+	leader := c.leaderOf(key(1))
+	// Each connection is a runner in the race with the leader's own loop.
+	asks, id := make([]func(string) func() wire.Response, 64), c.ranges("--key", key(1))[0].ID
+	for i := range asks {
+		asks[i] = directReader(t, leader, id)
 	}
+	leader.Pause()
+	until := time.Now().Add(*pause)
+	l.advances()
+	time.Sleep(time.Until(until))
+
+	// These wait in the leader's socket, so they are the first thing that
+	// it sees on waking, before any news that it has been replaced.
+	var answers []func() wire.Response
+	called := time.Since(l.began)
+	const keys = loadKeys / loadRanges
+	for i, ask := range asks {
+		answers = append(answers, ask(key(i%keys)))
+	}
+	time.Sleep(20 * time.Millisecond)
+	leader.Resume()
+	for i, answer := range answers {
+		op := lincheck.Begin(loadClients, &wire.Request{Op: wire.Get, Key: []byte(key(i % keys))}, called)
+		op.Finish(new(answer()), time.Since(l.began))
+		l.record.Add(op)
+	}
+	l.finish()
 }
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {

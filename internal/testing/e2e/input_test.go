@@ -74,7 +74,6 @@ func TestMistakesGetOneClearLine(t *testing.T) {
 		refuses(t, flag+" "+taken.HTTP+" is already in use", node(t.TempDir(), flag, taken.HTTP)...)
 		refuses(t, "--insecure", node(t.TempDir(), flag, "0.0.0.0:0")...)
 	}
-	refuses(t, "--reads", node(t.TempDir(), "--reads", "fast")...)
 	refuses(t, "--memory", node(t.TempDir(), "--memory", "lots")...)
 	refuses(t, "--join", node(t.TempDir(), "--join", "nowhere")...)
 	refuses(t, "--dir", "node")

@@ -9,7 +9,7 @@ import (
 )
 
 // OwnMachineFlag names the flag of `drover-lab node` that has it pass for a machine of its own. A node with a Proxy always does.
-// Nodes that know that they share a clock need nobody to vouch for their leases, so they would not do what real ones must.
+// Nodes that know that they share a clock need no peer's word on it, so they would not do what real ones must.
 const OwnMachineFlag = "own-machine"
 
 // machineOf names the machine of the node whose directory is dir. A restart of the node's process does not change it.

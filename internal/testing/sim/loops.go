@@ -27,7 +27,6 @@ func (p *process) openLoops() {
 }
 
 func (p *process) turn() {
-	p.steady.Hear(clock.Time(p.c.now), p.Now())
 	p.turnAt = forever
 	switch {
 	case p.c.sideBySide:

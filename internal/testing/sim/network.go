@@ -155,6 +155,7 @@ func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
 			c.tracef("  %v -> %v %s", from, to, describeMessage(&m))
 		}
 		p.charge(workOf(&m))
+		p.noteSupport(from, m.Heartbeat)
 		p.store.Receive(from, &m)
 		p.turnIn(p.lag())
 	})

@@ -15,7 +15,6 @@ type profile struct {
 	nodes, initialVoters int
 	enlarged             bool // See FirstSeedOfFive.
 	zones                int
-	quorumReads          bool
 	countsParts          bool // New ranges get small IDs, and not the hashes of real ones.
 	settings             store.Settings
 	log                  raftlog.Options
@@ -27,11 +26,11 @@ type profile struct {
 	shelveAbove             int64
 	maxPinnedBytes          int64
 
+	askers bool // Every other client confirms its reads itself.
+
 	unsettle float64 // The chance that a replica leaves Raft's steady path when it advances.
 
 	sessionBudget int64 // Of most nodes. Zero for no limit.
-
-	mixedConnections bool // Clients have each kind of connection in turn. Otherwise all have steady ones.
 
 	latency    time.Duration // One way.
 	sync       time.Duration
@@ -86,7 +85,6 @@ func drawProfile(d dice) profile {
 		nodes:         oneOf(d, 3, 4, 4, 4, 5, 5, 6),
 		initialVoters: oneOf(d, 1, 3, 3, 3),
 		zones:         oneOf(d, 1, 1, 3),
-		quorumReads:   d.chance(0.5),
 		settings:      store.Settings{RangeBytes: oneOf[int64](d, 1<<30, 1<<30, 600, 1500), SplitByLoad: d.chance(0.5)},
 		log: raftlog.Options{
 			SegmentBytes:   segment,
@@ -137,7 +135,7 @@ func drawProfile(d dice) profile {
 	p.planning = p.planning || p.initialVoters == 1
 	if d.chance(0.02) { // Long enough for ranges to forget the writes that they have seen.
 		p.longest, p.lull, p.think = 200*time.Second, 70*time.Second, time.Second
-	} else if p.quorumReads && d.chance(0.5) { // These reads promise to need no clocks.
+	} else if d.chance(0.5) { // Reads promise to need no clocks.
 		p.driftPPM = 200_000
 	}
 	if p.driftPPM <= 10_000 { // Forgetting within seconds is safe only with clocks as good as we assume.
@@ -147,7 +145,7 @@ func drawProfile(d dice) profile {
 	if p.expiringKeys > 0 && d.chance(0.7) {
 		p.driftPPM = min(p.driftPPM, crystalPPM)
 	}
-	p.mixedConnections = true
+	p.askers = true
 	p.unsettle = sometimes(d, 0.5, 0.01, 0.1, 0.5)
 	p.loops = sometimes(d, 0.5, 2, 3)
 	if d.seed%MergingSeeds >= FirstLaggingSeed {
@@ -163,10 +161,10 @@ func drawProfile(d dice) profile {
 }
 
 func (p profile) String() string {
-	return fmt.Sprintf("nodes=%d initial-voters=%d zones=%d quorum-reads=%v %+v log=%+v\n"+
+	return fmt.Sprintf("nodes=%d initial-voters=%d zones=%d %+v log=%+v\n"+
 		"\tlatency=%v sync=%v flush=%v/%v turn=%v drift=%dppm loss=%v late=%v repeat=%v longest=%v\n"+
 		"\tfaults=%v admin-ops=%v planning=%v dead-after=%v pin-limit=%d session-budget=%d",
-		p.nodes, p.initialVoters, p.zones, p.quorumReads, p.settings, p.log,
+		p.nodes, p.initialVoters, p.zones, p.settings, p.log,
 		p.latency, p.sync, p.flush, p.flushEvery, p.turn, p.driftPPM, p.loss, p.late, p.repeat, p.longest,
 		p.faults, p.adminOps, p.planning, p.deadAfter, p.maxPinnedBytes, p.sessionBudget)
 }

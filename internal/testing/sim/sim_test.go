@@ -110,7 +110,7 @@ func TestLeasesAndExpiryAtFullDrift(t *testing.T) {
 func runAtFullDrift(seed uint64, trace io.Writer) Result {
 	d := newDice(seed)
 	p := drawProfile(d)
-	p.driftPPM, p.quorumReads, p.expiringKeys = maxDriftPPM, false, max(p.expiringKeys, 1)
+	p.driftPPM, p.expiringKeys = maxDriftPPM, max(p.expiringKeys, 1)
 	c := newCluster(d, p, trace)
 	return c.result(seed, c.play)
 }

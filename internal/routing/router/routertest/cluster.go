@@ -79,6 +79,7 @@ type node struct {
 	server    *transport.Server
 	paused    bool
 	congested bool
+	supports  *wire.Supports
 	frozen    []ranges.Route // If set, it is cut off, and this is all that it knows.
 }
 
@@ -113,8 +114,8 @@ func (c *Cluster) Start(id ranges.NodeID) {
 		c.t.Fatal(err)
 	}
 	pool := quota.OrDefault(nil)
-	n := &node{Cluster: c, id: id, addr: l.Addr().String(), pool: pool, server: transport.NewServer(l, nil, pool, nil)}
-	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n, Leads: n.leads, Room: transport.Room{Load: n.load}})
+	n := &node{Cluster: c, id: id, addr: l.Addr().String(), pool: pool, supports: new(wire.Supports), server: transport.NewServer(l, nil, pool, nil)}
+	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n, Leads: n.leads, Supports: n.supported, Room: transport.Room{Load: n.load}})
 	c.locked(func() { c.nodes[id] = n })
 	c.t.Cleanup(func() {
 		c.Pause(id, false)
@@ -180,6 +181,20 @@ func (n *node) leads(clock.Time) (leads wire.Leads) {
 	}
 	slices.SortFunc(leads, func(a, b wire.Lead) int { return cmp.Compare(a.Range, b.Range) })
 	return leads
+}
+
+// Support sets the epochs in which a node says that it supports others. Only an Interceptor gives answers that rest on them.
+func (c *Cluster) Support(id ranges.NodeID, supports ...wire.Support) {
+	c.locked(func() { c.nodes[id].supports = new(wire.Supports(supports)) })
+}
+
+func (n *node) supported() *wire.Supports {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.paused {
+		n.resumed.Wait()
+	}
+	return n.supports
 }
 
 // RangeClock is what every range's clock reads.

@@ -3,58 +3,9 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"github.com/drover-kv/drover/internal/base/clock"
 )
 
-// This file has the faults in which a node's clock loses time, and the clients' part in finding that out.
-
-// A connection is how a client's requests come by their vouchers.
-type connection uint8
-
-const (
-	// A steady connection has been in use since its node started, by a client with a perfect clock.
-	steadyConnection connection = iota
-	// An own connection has carried only this client's requests. So the first finds it new, and later ones may find it idle.
-	ownConnection
-	// An unvouched one is of a client on the node's machine.
-	unvouchedConnection
-	connectionKinds
-)
-
-// vouch returns the voucher that p makes, as it arrives, for a request that the client sent at a true time.
-func (cl *client) vouch(p *process, sent time.Duration) clock.Voucher {
-	switch cl.connection {
-	case steadyConnection:
-		return p.steadyVoucher(sent)
-	case ownConnection:
-		if cl.askers[p] == nil {
-			cl.askers[p] = new(clock.Asker)
-		}
-		slowest := -time.Duration(min(cl.c.profile.driftPPM, maxDriftPPM)) // A slow clock vouches for the most.
-		return p.vouchWith(cl.askers[p], sent+sent/1000*slowest/1000)
-	}
-	return clock.Voucher{}
-}
-
-func (p *process) steadyVoucher(sent time.Duration) clock.Voucher {
-	asker := p.steady
-	return p.vouchWith(&asker, sent)
-}
-
-func (p *process) vouchWith(a *clock.Asker, sent time.Duration) clock.Voucher {
-	a.Hear(clock.Time(sent), p.Now())
-	return a.Vouch(clock.Time(sent))
-}
-
-// vouchers returns those with which p is likeliest to serve a read now. A clock that has kept time needs no other's
-// word, so for that it is one that no client could give.
-func (p *process) vouchers() []clock.Voucher {
-	if !p.losesTime {
-		return []clock.Voucher{{From: 1, By: 1}}
-	}
-	return []clock.Voucher{p.steadyVoucher(p.c.now), p.vouchWith(new(clock.Asker), p.c.now), {}}
-}
+// This file has the faults in which a node's clock loses time.
 
 // maxDriftPPM is what Drover assumes of a sound clock.
 const maxDriftPPM = 10_000

@@ -1,0 +1,46 @@
+# Reads leave the loop, and assume nothing of clocks
+
+## The problem
+0.4.0 confirmed every read, because [a lease can give a stale one](../bugs/two-paused-machines-give-a-stale-read.md). Each read then entered the loop, woke its replica, had an urgent heartbeat
+stop all loops at both ends, and went to a pool. In `grow`, four requests in five are reads: a request's CPU rose from 35 to 60 µs, and write p99 from 10 to 42 ms.
+
+## Options
+All but the first two rest on one idea. The connection's goroutine answers at once, and that answer is right once a majority is known to have been in its epochs after the read began.
+They differ in who holds the answer until then. A trial of each ran on five cores, with three nodes, 47,000 reads and 12,500 writes a second, three times in turns. Differences in CPU under 15% mean nothing.
+
+| | CPU for a request, µs | Read p50, ms | Write p99, ms | Against |
+|---|---|---|---|---|
+| 0.4.0 | 44.6, 40.4, 36.6 | 1.86, 1.60, 1.44 | 4.0, 3.3, 2.6 | The cost |
+| A lease with vouchers | 30.6, 30.1, 30.4 | 0.53, 0.53, 0.54 | 2.4, 2.3, 2.4 | Stale if two machines freeze together |
+| A: the leader's node asks | 28.9, 30.7, 25.9 | 1.06, 1.10, 1.01 | 2.5, 2.6, 2.3 | Two round trips: 5.5 ms on a link of 2.2. With seven nodes, 3.8 packets a request against 2.0 |
+| **A, and B: the asker asks** | 30.0, 28.2, 27.3 | 0.56, 0.53, 0.52 | 2.5, 2.4, 2.3 | 600 more lines, and 1 to 2 µs in a busy client |
+
+A and B were chosen, and the lease's reads were deleted with `--reads` and the vouchers. A stays for crowds, joint ranges, old clients and large values.
+What is lost: a read no longer beats the trip to the nearest follower. A client beside its leader, with followers in another region, now pays that distance.
+
+Tried and left out: answering reads before their calls are copied (0.3 µs a get, for a second path), prefetching whole rows (nothing), and asking in every round (nothing).
+
+## Is B safe?
+A model without a clock tried every interleaving of lapses, restarts, votes, transfers and one read, in eight worlds, with old disks, splits, moves and five voters.
+Its 48 million states have no wrong read, and it caught all 14 planted mistakes. It gave three conditions, which are the kept bugs `asker-counts-by-its-route`, `word-names-no-leader` and `doubted-voter-gives-an-epoch`.
+It does not model expiry, or two live copies of one node. Against those, a basis leaves out a follower that is known to have a later epoch.
+
+## Where the product differs from the trial
+| The trial | The product | Why |
+|---|---|---|
+| A client looked at all held answers for each word of a follower | A heap for each follower, by round. A tick looks at an answer twice at most | The trial passed every small run, and collapsed in each large one: after a stall of 100 ms, each word cost as much as the backlog, and the backlog grew |
+| A node did the same for each answer of a peer | A heap for each peer, by mark | The same |
+| Questions had a counter of their own, and the loop kept its heartbeats | Both take marks from one sequence, and the loop uses the same confirmer | One rule for a word, whichever message brought it. A cluster with nodes of 0.4.0 simply asks by heartbeats |
+| Answers of up to 16 MiB were held, and the rest took the loop | 4 MiB. A large or cold value is confirmed first, and fetched afterwards | The loop's reads had no bound on memory: one reader of long values took nodes of 0.4.0 to 2.5 times `--memory`. Those that still enter the loop fetch 16 at a time |
+| Reads of a time to live, reverse scans and backups took the loop | They do not | One path |
+
+## What went wrong
+- **The first version made every read wait 50 ms if Raft's lane to the followers was slow,** since it fell back to heartbeats only after that wait, each time. The script `changing_planners` failed 18 of 30 draws.
+  A node now remembers how long a peer's last answer took: 0 of 12.
+- **A client whose followers had both said no waited its full 100 ms,** if their words came after the leader's answer, and then rested for a second. Only a test of each order showed it. A word now settles an answer either way.
+- **Deleting the lease took the teeth from the kept bugs of its timers.** No read of this release depends on them, but one of 0.4.0 with `--reads lease` does, during an upgrade. The simulator now holds every leader to that rule as well.
+- A range's clock, which a client asks for before its first write, had been given under the lease even without `--reads lease`. It is now confirmed, which costs that first write a round trip.
+
+## Scans
+Each layer of recent writes also lists them by range, so a short scan sorts only its own range's few. In the trial a scan of ten keys fell from 48 µs to 18.
+A range that is younger than the oldest layer does not own all writes of its span, and sorts the whole layer. The kept bug `part-owns-its-parents-writes` forgets that.
