@@ -1,7 +1,5 @@
 # Voters in doubt wait for good for a leader that has restarted
 
-Status: open.
-
 **Who found it.** Seed 74003432 of `TestSeeds` at `d2f1e14d`. All nodes were up and connected, and the range had no leader a minute later. No write is lost.
 
 **How it shows.** The voters have rebooted, and are in doubt. One wins, sends its first entry, and loses power before it has stored that. The entry is held up on its way, and arrives after the first heartbeats of the winner's next boot.
@@ -10,8 +8,6 @@ Status: open.
 Ordinarily the former leader's pre-vote ends that support. But its log is now the shortest, so `Doubt.Forbids` drops the pre-vote before `mayVote` has seen it. The doubt itself ends only by word from a leader.
 They do keep sending it `KindNotLeading`, to get that word, but only a replica that leads answers those.
 
-**What ends it,** by reading: a restart of the former leader, or `drover trust` of the others.
+**Fix.** Where `receiveComparison` sends that message, it also calls `checkLeader`, which a former leader answers. Support ends, as ever, only on that leader's own word that it has given up its term.
 
-**A fix that was tried, and is not in.** Where `receiveComparison` sends that message, it also calls `checkLeader`, which a former leader answers. With that line the seed and all scripts pass at that commit. It changes when support ends, and has had no run of new seeds.
-
-**Test.** The script `doubters_follow_a_leader_that_has_restarted`, which is expected to fail.
+**Test.** The script `doubters_follow_a_leader_that_has_restarted`, which failed before.
