@@ -73,6 +73,7 @@ Written by `go run ./tools/journal`.
 - [A node has one budget for trouble, and its calls share lasting connections](decisions/one-budget-for-trouble.md)
 - [The Redis port gives all libraries one final error](decisions/one-final-error.md)
 - [Run beside one release, and refuse every other build](decisions/one-release-back.md)
+- [A new leader ages its range by the greatest of three bounds](decisions/one-rule-for-age.md)
 - [One sync for a batch](decisions/one-sync.md)
 - [Pipelined RANGEs run together, and are compared afterwards](decisions/overlapping-ranges.md)
 - [Overload](decisions/overload.md)
@@ -86,6 +87,8 @@ Written by `go run ./tools/journal`.
 - [The Raft log](decisions/raft-log.md)
 - [A new range's ID is a hash](decisions/range-ids.md)
 - [What reads and applied writes cost in storage](decisions/read-and-apply-cost.md)
+- [After a write's deadline, any read tells for good](decisions/reads-after-a-deadline.md)
+- [Reads leave the loop, and assume nothing of clocks](decisions/reads-leave-the-loop.md)
 - [Reads: lease or quorum](decisions/reads.md)
 - [Keys age by one boot clock, or by a majority of wall clocks](decisions/receipts.md)
 - [Records, and other costs of the memtable](decisions/records.md)
@@ -106,6 +109,7 @@ Written by `go run ./tools/journal`.
 - [A cluster serves only when it is whole](decisions/serving-only-when-whole.md)
 - [A split copies no sessions](decisions/sessions-and-splits.md)
 - [Several whole loops](decisions/several-loops.md)
+- [Shelves: users' data without compaction](decisions/shelves.md)
 - [Short rounds, with a budget](decisions/short-rounds.md)
 - [Shunning on suspicion](decisions/shunning-on-suspicion.md)
 - [Simulating the control plane, and a script for every kept bug](decisions/simulating-the-control-plane.md)
@@ -168,6 +172,7 @@ Written by `go run ./tools/journal`.
 - [Several loops, one sync and the steady path, beside release 0.2.0](measurements/loops-beside-0.2.0.md)
 - [Release 0.3.0 on one machine](measurements/one-machine-0.3.0.md)
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
+- [An independent attack on the proofs of limits](measurements/proofs-of-limits.md)
 - [The main job on 20 cloud VMs of 4 cores](measurements/quarter.md)
 - [Faults on real machines](measurements/real-machines.md)
 - [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)
@@ -179,6 +184,7 @@ Written by `go run ./tools/journal`.
 - [Verdicts on changed tests, and old limits put back](measurements/test-changes-and-old-limits.md)
 - [An independent check of the tests that changed for a steady gate](measurements/test-changes-for-a-steady-gate.md)
 - [An independent review of the tests that changed after `a6d7991e`](measurements/test-changes-of-0.3.md)
+- [An independent review of the tests that changed for 0.5.0](measurements/test-changes-of-0.5.md)
 - [Are the tests as strict after the first fixes to 0.3.0?](measurements/test-changes-of-the-first-fixes.md)
 - [An independent check of the tests that changed with the mechanisms of 0.3.0](measurements/test-changes-with-loops-and-ledger.md)
 - [Changes to fault tests, checked](measurements/test-changes.md)
@@ -188,10 +194,8 @@ Written by `go run ./tools/journal`.
 ## Open bugs
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
-- [A bad block still stops its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [A wrong clock still moves deadlines while the other nodes cannot show that it is wrong](bugs/clocks-that-cannot-be-told-apart.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
-- [A range whose only copy is damaged is not listed, or is blamed on a recovery](bugs/damaged-only-copy-is-listed-wrongly.md)
 - [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
@@ -199,20 +203,19 @@ Written by `go run ./tools/journal`.
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
-- [A key can expire early if its leader and a follower are frozen together, and all machines then reboot](bugs/leader-frozen-with-its-witness-expires-a-key-early.md)
 - [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)
 - [On cores that are shared, writers of large values still hold up a light client](bugs/light-client-waits-among-large-writers.md)
 - [A transaction with exactly 3 MiB on one key is refused](bugs/limit-on-one-key-counts-the-encoding.md)
+- [A nearly full node fills its disk with log, and stays full](bugs/log-retention-fills-a-nearly-full-disk.md)
 - [Transactions that write, and return megabytes, end as `UNKNOWN` in a crowd](bugs/long-replies-end-transactions-unknown.md)
 - [A range whose majority needs a voter that is far behind in the log is down until that has caught up](bugs/majority-waits-for-a-backlog.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
-- [A directory votes although its copy has run on another machine](bugs/original-votes-after-its-copy-ran.md)
+- [A nearly full voter refuses the only copy, which takes it for a learner](bugs/only-copy-takes-a-voter-for-a-learner.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [phpredis returns an empty array for an unknown `EXEC` within a pipeline](bugs/phpredis-hides-an-exec-amid-a-pipeline.md)
 - [Outside `pipeline()`, phpredis misreads an unknown `EXEC`](bugs/phpredis-misreads-a-lone-unknown-exec.md)
 - [After a failed `WATCH`, an unrelated `EXEC` is null](bugs/plain-exec-is-null-after-a-failed-watch.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
-- [`recover` follows a split or a merge of 0.3.0 that never committed](bugs/recover-follows-a-dead-split.md)
 - [`drover recover` is slow after repeated damage](bugs/recover-is-slow-after-repeated-damage.md)
 - [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
 - [A refused `SCAN` is a protocol error for `redis-cli` and redis-py 4](bugs/refused-scan-is-no-reply.md)
@@ -244,9 +247,11 @@ Written by `go run ./tools/journal`.
 - [A key that a read had found expired came back](bugs/an-expired-key-comes-back.md)
 - [A `SET` ended as `UNKNOWN` although a later command of its key had been answered](bugs/applied-write-ends-unknown.md)
 - [A backup or a restore could go by the command's clock alone](bugs/backup-goes-by-one-clock.md)
+- [A backup fails for good when its credentials are away for a moment](bugs/backup-goes-on-unsigned.md)
 - [The command could neither take nor check a backup with nodes of 0.2.0](bugs/backup-waits-for-dates-of-old-nodes.md)
 - [A backup does not give up on storage that hangs](bugs/backup-waits-for-hung-storage.md)
 - [One bad block of records costs every replica that has records in it](bugs/bad-block-of-records.md)
+- [A bad block still stops its neighbour in an old table, or at a long bound](bugs/bad-block-without-bounds.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bugs/bad-log-record-costs-the-store.md)
 - [Bad sectors in the Raft log keep a node restarting for ever](bugs/bad-log-sector-restarts-for-ever.md)
 - [A bad line in `passwords` kept a node from starting again](bugs/bad-password-line-stops-a-start.md)
@@ -269,15 +274,18 @@ Written by `go run ./tools/journal`.
 - [While the planner kept changing, a node's return did not end its countdown](bugs/changing-planners-miss-a-return.md)
 - [A dead node is replaced late if the planner changes every second](bugs/changing-planners-repair-late.md)
 - [The simulator demanded a timely expiry where none is promised](bugs/check-forgets-a-late-expiry.md)
+- [Four seeds failed by mistakes of the simulator](bugs/checks-misjudge-four-seeds.md)
 - [A cache library's `clear` deleted every key of the cluster](bugs/clear-of-a-cache-empties-the-cluster.md)
 - [A Go client ignored a renewed certificate with a lower role](bugs/client-ignores-a-lower-role.md)
 - [The Go client kept a connection that was acknowledged but never answered](bugs/client-keeps-a-stuck-connection.md)
 - [An idle Go client lost the cluster with the nodes that it knew](bugs/client-knows-only-its-seed.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
+- [At a change of leader, redis-rb counted each `INCR` twice](bugs/closed-clients-write-is-carried-on.md)
 - [`wait` and `ranges --unavailable` ignored ranges that a restore had closed](bugs/closed-ranges-pass-for-available.md)
 - [A node closed a connection that watched many keys, and its `EXEC` then overwrote them](bugs/closing-a-watcher-loses-its-watch.md)
 - [A command waits for as long as a node is paused](bugs/command-waits-for-a-paused-node.md)
 - [Commands exited with 0 although their output could not be written](bugs/commands-succeed-without-their-output.md)
+- [A refused write of a manifest is repeated without its condition](bugs/conditional-put-loses-its-condition.md)
 - [A connection outlived an expired intermediate certificate](bugs/connection-outlives-an-intermediate.md)
 - [A client's connection outlived its certificate](bugs/connection-outlives-its-certificate.md)
 - [A restored or cloned directory helps to elect a leader that lacks a write](bugs/copied-directory-votes.md)
@@ -305,6 +313,7 @@ Written by `go run ./tools/journal`.
 - [With one link cut, each call across it took half a second](bugs/cut-link-costs-half-a-second.md)
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bugs/damaged-node-is-called-empty.md)
+- [A range whose only copy is damaged is not listed, or is blamed on a recovery](bugs/damaged-only-copy-is-listed-wrongly.md)
 - [One bad byte in `trusted.json` made `status` say that confirmed writes may be lost](bugs/damaged-record-of-trust-raises-a-false-alarm.md)
 - [`DBSIZE` counts expired keys until their range is swept](bugs/dbsize-counts-expired-keys.md)
 - [`DBSIZE` of a small database gave a partial count when a node died](bugs/dbsize-counts-in-part.md)
@@ -329,6 +338,7 @@ Written by `go run ./tools/journal`.
 - [Several `FLUSHDB`s or `DELRANGE`s at once crawled](bugs/deletions-of-one-span-crawl.md)
 - [The simulator called a stated case of a late key a broken promise](bugs/destroyed-voter-passes-for-a-late-key.md)
 - [A sound cluster warned of an unfinished restore for ever](bugs/doubt-about-a-restore-never-ends.md)
+- [Voters in doubt wait for good for a leader that has restarted](bugs/doubters-wait-for-a-former-leader.md)
 - [A drain of several nodes put two voters of a range in one zone](bugs/drain-crowds-zones.md)
 - [A drain called a node empty that kept the only spare copy of a rebuilt range](bugs/drain-ends-before-rebuilt-ranges-heal.md)
 - [Just after a recovery, a drain called the node empty on which it had rebuilt a range](bugs/drain-ends-just-after-a-recovery.md)
@@ -338,6 +348,7 @@ Written by `go run ./tools/journal`.
 - [A drain called a machine empty whose dead successor kept the only spare copy](bugs/drain-passes-over-a-dead-successor.md)
 - [`drain ADDRESS --wait` said "can be switched off" of a machine that held replicas](bugs/drain-picks-a-removed-store.md)
 - [`drain --wait` never ends if a later store at that address is dead](bugs/drain-waits-for-a-dead-successor.md)
+- [A drain that cannot fit is begun, and never ends](bugs/drain-without-room.md)
 - [`drain --wait` says "can be switched off" of a machine that fills up again](bugs/drained-machine-fills-again.md)
 - [`status` hid the warning of lost writes, if its node had been drained](bugs/drained-witness-is-not-heard.md)
 - [Bugs, and what found them](bugs/early-bugs.md)
@@ -360,6 +371,7 @@ Written by `go run ./tools/journal`.
 - [A sync of the log failed, and its writes were acknowledged](bugs/failed-sync-is-acknowledged.md)
 - [A disk that fails most reads holds up the node's loop](bugs/failing-reads-stop-the-loop.md)
 - [During an upgrade, a failover made the event loop read from every log at once](bugs/failover-reads-every-log-at-once.md)
+- [Failures that were seen once beside other work, and two lenient tests](bugs/failures-beside-other-work.md)
 - [`status` took a change of load for requests that had moved](bugs/falling-load-counts-as-moved.md)
 - [A Go client with a round trip of 700 ms never found a route](bugs/far-client-finds-no-route.md)
 - [With round trips over 150 ms, a range that took writes could not transfer its leadership](bugs/far-leader-cannot-transfer.md)
@@ -432,6 +444,7 @@ Written by `go run ./tools/journal`.
 - [`init` founds a new cluster over a node's own store](bugs/init-over-a-store.md)
 - [A node exited once its quota of inodes was used up](bugs/inode-quota-ends-the-process.md)
 - [A needed link that begins to lose large packets both ways silenced its ranges for 5 to 6 s](bugs/jammed-link-times-out-twice.md)
+- [A new node joins another cluster, and serves its data](bugs/join-list-names-two-clusters.md)
 - [A node could not join while its link to the planner was broken](bugs/join-needs-a-link-to-the-planner.md)
 - [A node that joined through one of 0.3.0 learned no revocations](bugs/join-through-an-old-node-misses-revocations.md)
 - [A range in the middle of a move elected both its faulty voters in turn](bugs/joint-range-elects-faulty-voters.md)
@@ -464,6 +477,7 @@ Written by `go run ./tools/journal`.
 - [With one node dead and one late, a light client is refused as overload](bugs/late-peer-taken-for-overload.md)
 - [One follower that took a write late made keys late after an outage](bugs/late-receipt-shortens-an-outage.md)
 - [A late successor cost an evicted leader's range an election](bugs/late-successor-costs-an-election.md)
+- [A key can expire early if its leader and a follower are frozen together, and all machines then reboot](bugs/leader-frozen-with-its-witness-expires-a-key-early.md)
 - [A leader that stepped down for a better majority won again at once](bugs/leader-of-a-stalled-majority-wins-again.md)
 - [A leader that could reach no spare node tried the same repair for ever](bugs/leader-reaches-no-target.md)
 - [A leader that could not apply its entries gave out a stamp that was too old, and a write ended as unknown](bugs/leader-that-cannot-apply-tells-an-old-clock.md)
@@ -519,6 +533,7 @@ Written by `go run ./tools/journal`.
 - [A new planner called the cluster healthy while a voter waited for a snapshot](bugs/new-planner-vouches-for-a-voter.md)
 - [A flood of new sessions took a small node past its memory](bugs/new-sessions-pass-the-memory.md)
 - [Nothing was repaired while the planner kept changing](bugs/no-repair-while-planners-change.md)
+- [A node dies of its own log line](bugs/node-dies-of-its-log.md)
 - [Once, a restarted node's reports never reached a planner again](bugs/node-never-heard-again.md)
 - [An old disk wears away the evidence by restarting](bugs/old-disk-outboots-its-witness.md)
 - [After a refused `TxPipeline`, older go-redis returns the values of other keys](bugs/old-go-redis-shifts-replies.md)
@@ -534,6 +549,7 @@ Written by `go run ./tools/journal`.
 - [One long sync kept an ignored leader in office for 4 s](bugs/one-long-sync-keeps-an-ignored-leader.md)
 - [One call of a Lua function outran the time limit](bugs/one-lua-call-outruns-the-time-limit.md)
 - [A few of a dozen `FLUSHDB`s at once ended as `UNKNOWN`](bugs/one-of-many-deletions-ends-unknown.md)
+- [A directory votes although its copy has run on another machine](bugs/original-votes-after-its-copy-ran.md)
 - [A few seconds of failed reads make a salvage give up all of a node's data](bugs/outage-gives-up-all-data.md)
 - [A few seconds of failed reads retire sound stores](bugs/outage-retires-sound-stores.md)
 - [A node stopped as if its log had forked, when a follower passed on an outdated entry](bugs/outdated-tail-passes-for-a-fork.md)
@@ -579,11 +595,13 @@ Written by `go run ./tools/journal`.
 - [`drover recover` cannot read a replica whose records are damaged](bugs/records-without-a-copy.md)
 - [After an interrupted recovery, the same command left the empty ranges down](bugs/recover-again-finds-no-copy.md)
 - [`recover` blamed a sound network if a wiped node joined during its census](bugs/recover-blames-the-network-for-a-join.md)
+- [`recover` brings back a write whose client was told that it had not applied](bugs/recover-brings-back-a-refused-write.md)
 - [`recover` called a node silent that was in the middle of joining](bugs/recover-calls-a-joining-node-silent.md)
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bugs/recover-cannot-find-an-unknown-survivor.md)
 - [A recovery had no note for nearly all of the transactions that it tore](bugs/recover-cannot-name-every-torn-transaction.md)
 - [`drover recover` uses nothing of a log with one bad sector](bugs/recover-drops-a-damaged-log.md)
 - [`recover` takes working ranges for dead if nodes join while it runs](bugs/recover-empties-a-range-that-has-moved.md)
+- [`recover` follows a split or a merge of 0.3.0 that never committed](bugs/recover-follows-a-dead-split.md)
 - [After an interrupted recovery, writes were gone from keys that it did not name](bugs/recover-forgets-the-keys-it-named.md)
 - [`drover recover` waited for ever on a full disk](bugs/recover-hangs-on-a-full-disk.md)
 - [A recovery tore transactions of one range, if a bad block lay between their keys](bugs/recover-hides-keys-from-transactions.md)
@@ -614,6 +632,7 @@ Written by `go run ./tools/journal`.
 - [Each `RENAME` makes a key's time to live a little longer](bugs/renames-lengthen-a-time-to-live.md)
 - [The scrub's renewal of old tables went past the disk's margin](bugs/renewal-passes-the-margin.md)
 - [A repair stamped a bad sector as sound, and the next start lost the whole log](bugs/repair-stamps-a-bad-sector-as-sound.md)
+- [A control call that arrives twice makes `verify` accuse sound replicas](bugs/repeated-control-calls.md)
 - [A repeated `recover` lost a write that one run keeps](bugs/repeated-recovery-loses-a-write.md)
 - [A replaced planner changed the member list, and the next never learned of it](bugs/replaced-planner-changes-the-member-list.md)
 - [The simulator's check forgot some keys of transactions, and reported a wrong answer](bugs/replay-forgets-a-transactions-keys.md)
@@ -621,6 +640,7 @@ Written by `go run ./tools/journal`.
 - [An `MGET` within a script or `MULTI` took a node far past its memory](bugs/reply-within-a-script-passes-the-memory.md)
 - [A report on which the planner panicked would have been sent for ever](bugs/report-that-panics-is-repeated.md)
 - [Reports that had shrunk never grew again if every answer was slow](bugs/reports-stay-small.md)
+- [A planned restart dropped a `WATCH`, and `EXEC` overwrote a confirmed write](bugs/restart-drops-a-watch.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on](bugs/restart-forgets-a-jammed-link.md)
 - [A restore that was run again after a recovery exited with 0, and lacked keys](bugs/restore-ends-well-after-a-recovery.md)
 - [A restore that met a merge closed the cluster for good](bugs/restore-meets-a-merge.md)
@@ -637,6 +657,7 @@ Written by `go run ./tools/journal`.
 - [A node that was down while its peers were replaced never comes back](bugs/returning-node-finds-nobody.md)
 - [A revoked certificate worked again during a change of authority](bugs/revoked-certificate-comes-back.md)
 - [Rewrites of long values in many ranges take a node to twice its memory](bugs/rewrites-in-many-ranges-exhaust-a-node.md)
+- [A rollout on Kubernetes does not wait for a pod that is down](bugs/rollout-with-a-pod-down.md)
 - [One bad bit in `roster.json` stops a node for good, or spreads to all nodes](bugs/roster-bit.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bugs/rot-between-frames-spoils-the-parity.md)
 - [rueidis and valkey-go served stale reads from their caches](bugs/rueidis-caches-a-read.md)
@@ -681,6 +702,7 @@ Written by `go run ./tools/journal`.
 - [On a slow disk, writes that waited for a receipt were refused again and again](bugs/slow-receipt-refuses-writes.md)
 - [Storage that is slow to answer is taken for hung, and no backup to it succeeds](bugs/slow-storage-taken-for-hung.md)
 - [A range with slow voters never elected a leader](bugs/slow-voters-elect-nobody.md)
+- [A cluster of one node briefly counts moves that are impossible](bugs/small-cluster-counts-impossible-moves.md)
 - [During an upgrade a snapshot took a forked log, although a member could prove the fork](bugs/snapshot-asks-only-its-sender.md)
 - [A snapshot that arrived just as a log entry was found damaged crashed the node](bugs/snapshot-over-a-lost-entry-panics.md)
 - [A replica that was receiving a snapshot was elected, and served nothing](bugs/snapshot-receiver-is-elected.md)
@@ -709,6 +731,7 @@ Written by `go run ./tools/journal`.
 - [A replayed TLS handshake stops a cluster](bugs/strangers-certificates.md)
 - [A node that led nothing lost its pool of credit to stray calls](bugs/stray-calls-empty-the-pool.md)
 - [The locks of a range that has lost its majority stop transactions on other keys](bugs/stuck-locks-stop-other-transactions.md)
+- [Another node's start deleted the token that proved a lone node's disk old](bugs/sweep-takes-a-lone-nodes-token.md)
 - [A candidate could get a whole move, and know none of it to have committed](bugs/tail-hides-the-commit.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bugs/three-bits-pass-for-one.md)
 - [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bugs/tls-backlog-passes-a-refusal.md)
@@ -732,6 +755,7 @@ Written by `go run ./tools/journal`.
 - [Unfinished TLS messages take a node past its memory](bugs/unfinished-tls-messages.md)
 - [A store that was set aside did not count as damage, if its identity could not be read](bugs/unidentified-store-is-no-damage.md)
 - [Copies of a directory that never joined wait for ever](bugs/unjoined-clones-wait.md)
+- [The Redis port could say `UNKNOWN` before the write's deadline](bugs/unknown-comes-before-the-deadline.md)
 - [A node that had just started took its cluster for one of 0.2.0](bugs/unknown-version-taken-for-old.md)
 - [One failed read at a start ended the warning of lost writes](bugs/unread-fork-is-forgotten.md)
 - [A flood of large Redis gets had other clients' small commands refused](bugs/unread-gets-take-the-redis-credit.md)
