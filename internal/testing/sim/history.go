@@ -67,7 +67,7 @@ func (c *cluster) checkHistory(lost ...string) {
 		if !overwritten {
 			end = c.now
 		}
-		if op.punctual && len(c.slowSpells) == 0 { // After its deadline, every read tells for good.
+		if op.punctual && len(c.slowSpells) == 0 && c.profile.driftPPM <= maxDriftPPM { // After its deadline, every read tells for good.
 			end = min(end, op.start+op.lasts)
 		}
 		write := op.applied(&e.resp, end)
