@@ -1,6 +1,6 @@
 # phpredis returns an empty array for an unknown `EXEC` within a pipeline
 
-Status: open.
+Status: fixed.
 
 **How it shows.** Within `pipeline()`, an `EXEC` ends as `UNKNOWN`. Its result is an empty array, as after `TRYAGAIN` or a failed `WATCH`. A program that starts again can apply it twice.
 
@@ -13,7 +13,9 @@ Other libraries, which send the same bytes, would then send the whole pipeline a
 
 **What is mended.** [A loop with `WATCH` now throws before it repeats anything](phpredis-repeats-an-unknown-exec.md). That entry also shows that no reply can have `exec()` itself throw, without harm to another library.
 
-**Tests.** `TestPhpredisItselfThrowsAtAnUnknownExec` and `TestPhpredisThrowsAtAnUnknownExecAmidAPipeline`, which are expected to fail.
+**Tests.** `TestPhpredisItselfThrowsAtAnUnknownExec` and `TestPhpredisThrowsAtAnUnknownExecAmidAPipeline`.
+
+**The fix is in 0.5.0.** The padded `QUEUED` is back. If a long pipeline is cut just before its `EXEC`, the `QUEUED` has left, and only the next `WATCH` throws.
 
 **The proof that no reply can mend it has fallen.** It needed each library to stay on its connection, since only there did a read tell the outcome. [Now any read does](../decisions/reads-after-a-deadline.md), so the I/O error that undid the padded `QUEUED` does no harm.
 [An independent check](../measurements/proofs-of-limits.md) saw 5.3.7 throw with it, and stay in step. It is one more rule for one library, and redis-rb 5, which resends after an I/O error and does not greet, has not been tried with it.

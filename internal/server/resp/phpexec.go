@@ -1,12 +1,15 @@
 package resp
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 // phpredis does not look for an error in the reply to EXEC. It waits for the items of an array, or returns false or an empty one,
 // on which programs start again. Nothing tells it from other clients that do not greet, so all get well-formed errors, in the usual time.
 // The replies are laid out so that phpredis throws. See journal/bugs/phpredis-waits-after-a-failed-exec.md and phpredis-misreads-a-lone-unknown-exec.md.
 
-// Within pipeline() the library throws no error of EXEC. But it throws an error of WATCH, with which a program that starts again begins.
+// Within pipeline() the library misses the error of an EXEC that comes apart from the command before it. But it throws an error of WATCH, with which a program that starts again begins.
 // See journal/bugs/phpredis-repeats-an-unknown-exec.md.
 const errEarlierExec = unknown + " an earlier EXEC of this connection may have been applied; read its keys before you repeat it"
 
@@ -30,6 +33,28 @@ func repeatedForPhpredis(text string) string {
 		line = (line + strings.Repeat(" ", cut))[:cut-len("-")] + "-" + text
 	}
 	return line
+}
+
+// holdLastQueued leaves a transaction's last QUEUED to its EXEC, if that has begun to come along.
+func (c *conn) holdLastQueued(p *parser, cmd *command) {
+	const exec = "*1\r\n$4\r\nEXEC\r\n"
+	cmd.owesQueued, c.owesQueued = c.owesQueued, false
+	if c.transaction == nil || c.ruledOut&execOfPhpredis != 0 || !c.capitals || string(cmd.text) != queuedReply {
+		return
+	}
+	if behind, _ := p.in.Peek(min(p.in.Buffered(), len(exec))); len(behind) > 0 && strings.HasPrefix(exec, string(behind)) {
+		cmd.text, c.owesQueued = nil, true
+	}
+}
+
+// appendOwedQueued appends the reply that was left to the next command. Before UNKNOWN it has the start of an array where phpredis
+// cuts a line. That takes the error for the one item, throws it, and stays in step. Others see one long status, or else an I/O error.
+// TRYAGAIN stays an empty array: thrown, it would hide what the rest of the pipeline has done.
+func appendOwedQueued(b []byte, next *command) []byte {
+	if next.verb == verbs["exec"] && next.undecided() {
+		return appendArray(fmt.Appendf(b, "%-*s", phpredisLineBytes, strings.TrimSpace(queuedReply)), 1)
+	}
+	return append(b, queuedReply...)
 }
 
 // hangsUp reports whether c's error is to be repeated. That leaves phpredis a reply behind, so the connection must end with it.

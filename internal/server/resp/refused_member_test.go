@@ -80,7 +80,7 @@ func TestEveryCommandOfRedisIsServedOrLeftOut(t *testing.T) {
 func TestALongErrorOfExecIsCutForPhpredis(t *testing.T) {
 	c := openFailingAtB(t, fmt.Errorf("%w: %s", router.ErrUnknown, strings.Repeat("why ", 100))).dial()
 	c.sendRaw(encode("MULTI") + encode("INCR", "b") + encode("EXEC"))
-	c.expect("OK", "QUEUED")
+	c.expect("OK", longQueued)
 	if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, "-UNKNOWN ") || len(got) > phpredisShortLineBytes {
 		t.Errorf("EXEC got %d bytes: %q", len(got), got)
 	}

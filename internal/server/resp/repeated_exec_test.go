@@ -43,7 +43,7 @@ func TestOnlyWhoMayTakeAnUnknownExecForAConflictIsToldAtItsNextWatch(t *testing.
 func TestNoRepeatAppliesBehindTheWatchThatTellsOfAnUnknownExec(t *testing.T) {
 	c := openFailingAtB(t, router.ErrUnknown).dial()
 	c.sendRaw(encode("WATCH", "a") + encode("MULTI") + encode("INCR", "b") + encode("EXEC"))
-	c.expect("OK", "OK", "QUEUED", "-UNKNOWN")
+	c.expect("OK", "OK", longQueued, "-UNKNOWN")
 	c.script("WATCH c => -UNKNOWN\nMULTI => OK\nINCR c => QUEUED\nEXEC => nil\nGET c => nil")
 }
 
@@ -58,7 +58,7 @@ func TestTheLoopOfPhpredisThrowsBeforeItRepeatsAnUnknownExec(t *testing.T) {
 func TestAFailedWatchMakesOnlyTheNextExecNull(t *testing.T) {
 	c := openFailingAtB(t, router.ErrUnknown).dial()
 	c.sendRaw(encode("WATCH", "a") + encode("MULTI") + encode("INCR", "b") + encode("EXEC"))
-	c.expect("OK", "OK", "QUEUED", "-UNKNOWN")
+	c.expect("OK", "OK", longQueued, "-UNKNOWN")
 	c.script("WATCH a => -UNKNOWN")
 	c.script("MULTI => OK\nINCR c => QUEUED\nEXEC => nil\nGET c => nil")
 	c.script("MULTI => OK\nINCR c => QUEUED\nEXEC => [1]")
