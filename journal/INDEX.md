@@ -17,6 +17,7 @@ Written by `go run ./tools/journal`.
 - [Faults on real processes](decisions/chaos.md)
 - [Reads that miss the row cache](decisions/cheap-misses.md)
 - [What a moved byte costs](decisions/cheap-snapshots.md)
+- [A check of cost, by counts](decisions/check-of-cost.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
 - [Conditional writes are decided by the leader](decisions/conditional-writes.md)
@@ -39,6 +40,7 @@ Written by `go run ./tools/journal`.
 - [The formats of 0.3.0, agreed once](decisions/formats-of-0.3.md)
 - [A former peer is dialed only when there is something to send](decisions/former-peers-are-not-redialed.md)
 - [A full disk](decisions/full-disk.md)
+- [Back to a gate of 14 minutes](decisions/gate-of-14-minutes.md)
 - [A gate of 15 minutes](decisions/gate.md)
 - [Where the tail of a write comes from, and a gap between syncs](decisions/group-commit.md)
 - [Health is what peers see](decisions/health.md)
@@ -122,6 +124,7 @@ Written by `go run ./tools/journal`.
 - [A write carries a time on its range's clock](decisions/stamps.md)
 - [The cost of being awake](decisions/staying-awake.md)
 - [A steady path around the Raft library](decisions/steady-path.md)
+- [The load generator makes no garbage, and says when it is the limit](decisions/the-load-generator.md)
 - [What a write costs the event loop](decisions/thin-path.md)
 - [Naming a hot key](decisions/top.md)
 - [One conditional transaction, coordinated by its first key's leader](decisions/transactions.md)
@@ -144,6 +147,7 @@ Written by `go run ./tools/journal`.
 - [Tests of storage, the cluster and the benchmarks that could fail by chance](measurements/chance-failures-in-storage-and-cluster-tests.md)
 - [Tests of the client, router, transport and Redis port that failed by chance](measurements/chance-failures-of-clients-and-ports.md)
 - [The record of `chaos` before 0.3.0](measurements/chaos-before-0.3.0.md)
+- [An independent check of the right answers of 0.5.0](measurements/check-of-right-answers.md)
 - [The size of the code, before and after clearing the ground](measurements/clearing-the-ground.md)
 - [What all fixes of 0.4.0 cost a growth](measurements/cost-of-all-fixes-of-0.4.0.md)
 - [What moves add to write latency](measurements/cost-of-moves.md)
@@ -194,43 +198,32 @@ Written by `go run ./tools/journal`.
 ## Open bugs
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
-- [A wrong clock still moves deadlines while the other nodes cannot show that it is wrong](bugs/clocks-that-cannot-be-told-apart.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
-- [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
-- [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
+- [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
-- [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)
 - [On cores that are shared, writers of large values still hold up a light client](bugs/light-client-waits-among-large-writers.md)
-- [A transaction with exactly 3 MiB on one key is refused](bugs/limit-on-one-key-counts-the-encoding.md)
 - [A nearly full node fills its disk with log, and stays full](bugs/log-retention-fills-a-nearly-full-disk.md)
 - [Transactions that write, and return megabytes, end as `UNKNOWN` in a crowd](bugs/long-replies-end-transactions-unknown.md)
 - [A range whose majority needs a voter that is far behind in the log is down until that has caught up](bugs/majority-waits-for-a-backlog.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A nearly full voter refuses the only copy, which takes it for a learner](bugs/only-copy-takes-a-voter-for-a-learner.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
-- [phpredis returns an empty array for an unknown `EXEC` within a pipeline](bugs/phpredis-hides-an-exec-amid-a-pipeline.md)
-- [Outside `pipeline()`, phpredis misreads an unknown `EXEC`](bugs/phpredis-misreads-a-lone-unknown-exec.md)
-- [After a failed `WATCH`, an unrelated `EXEC` is null](bugs/plain-exec-is-null-after-a-failed-watch.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [`drover recover` is slow after repeated damage](bugs/recover-is-slow-after-repeated-damage.md)
 - [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
-- [A refused `SCAN` is a protocol error for `redis-cli` and redis-py 4](bugs/refused-scan-is-no-reply.md)
-- [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
-- [Renames add to a key's time while no process sees the key twice](bugs/renames-by-strangers-add-up.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
-- [A script that changes two busy keys can fail, and holds up others](bugs/script-on-two-busy-keys-fails.md)
 - [Skipping a backlog can make a busy range's outage longer than in 0.3.0](bugs/skip-lengthens-an-outage.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
+- [A leader's clock that begins to gain expires keys early until heartbeats show that](bugs/sudden-gain-expires-keys-early.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
 - [A failure of `bench failover` was not traced](bugs/untraced-failures-of-the-last-check.md)
-- [A node that wakes from a pause can run the tail of a long pipeline, over later writes](bugs/woken-node-runs-a-pipelines-tail.md)
 
 ## Closed bugs
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
@@ -280,6 +273,7 @@ Written by `go run ./tools/journal`.
 - [The Go client kept a connection that was acknowledged but never answered](bugs/client-keeps-a-stuck-connection.md)
 - [An idle Go client lost the cluster with the nodes that it knew](bugs/client-knows-only-its-seed.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
+- [A wrong clock still moves deadlines while the other nodes cannot show that it is wrong](bugs/clocks-that-cannot-be-told-apart.md)
 - [At a change of leader, redis-rb counted each `INCR` twice](bugs/closed-clients-write-is-carried-on.md)
 - [`wait` and `ranges --unavailable` ignored ranges that a restore had closed](bugs/closed-ranges-pass-for-available.md)
 - [A node closed a connection that watched many keys, and its `EXEC` then overwrote them](bugs/closing-a-watcher-loses-its-watch.md)
@@ -361,6 +355,7 @@ Written by `go run ./tools/journal`.
 - ["Even" allowed up to 5% more than one range of bytes](bugs/even-allows-more-than-one-range.md)
 - [`wait --even` returned just before a dead node came back empty](bugs/even-before-a-dead-node-returns.md)
 - [`EXEC` was null although nothing had changed](bugs/exec-is-null-for-no-known-reason.md)
+- [Across a cut link, each `EXEC` with a long reply took half a second](bugs/exec-is-slow-across-a-cut-link.md)
 - [`EXEC` succeeded although its watched key had been written, after a change of leader](bugs/exec-misses-a-write-after-a-change-of-leader.md)
 - [Pipelines of `EXPIRE` on long values left a range unwritable for half a minute](bugs/expire-backlog.md)
 - [A full disk refused `EXPIRE key 0`, which is a delete](bugs/expire-now-needs-room.md)
@@ -381,8 +376,10 @@ Written by `go run ./tools/journal`.
 - [One clock that gained more than 0.05% expired keys early](bugs/fast-clock-expires-keys-early.md)
 - [A full follower stayed full if the deleted keys were few but large](bugs/few-large-deletes-free-nothing.md)
 - [A node passed `/readyz` behind a firewall that spares open connections](bugs/firewalled-port-is-ready.md)
+- [A key can be late by a whole outage, if one voter lacks its range's first deadline and another's date is wrong](bugs/first-deadline-misses-an-outage.md)
 - [The scrub took padding for rot that 0.1.0 had left torn](bugs/first-version-leaves-torn-padding.md)
 - [Tests that failed now and then](bugs/flaky-tests.md)
+- [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bugs/flood-from-a-shared-host.md)
 - [A flood on many connections holds up another client's new sessions](bugs/flood-takes-the-turns.md)
 - [Two floods took a small node past its memory](bugs/floods-take-uncounted-memory.md)
 - [`SCRIPT FLUSH` left the scripts that were waiting to be stored](bugs/flush-leaves-unstored-scripts.md)
@@ -417,6 +414,7 @@ Written by `go run ./tools/journal`.
 - [`GETSET` could be refused because sessions took too much memory](bugs/full-sessions-refuse-getset.md)
 - [`FuzzMessage` fuzzed nothing](bugs/fuzz-message-fuzzes-nothing.md)
 - [A healthy cluster deleted a value for `GETDEL`, and threw the reply away](bugs/getdel-drops-its-value.md)
+- [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bugs/getdel-in-doubt-loses-its-value.md)
 - [Many `GETDEL`s of long values at once still lost some](bugs/getdel-tries-crowd-each-other.md)
 - [A burst of `GETDEL`s of long values ended as `UNKNOWN` with no fault](bugs/getdels-take-no-credit-for-their-values.md)
 - [Reads that had been given up held up others for minutes](bugs/given-up-reads-hold-up-others.md)
@@ -484,6 +482,7 @@ Written by `go run ./tools/journal`.
 - [A leader that could not commit gave out a stamp that was too old, and a write ended as unknown](bugs/leader-that-cannot-commit-tells-an-old-clock.md)
 - [In an overload, one answer that was less late than the others deposed leaders](bugs/less-late-answer-deposes-leaders.md)
 - [A Redis library's own resend can apply a write twice](bugs/library-resends-a-write.md)
+- [A transaction with exactly 3 MiB on one key is refused](bugs/limit-on-one-key-counts-the-encoding.md)
 - [A link outlived its certificate, and any connection its authority](bugs/link-outlives-its-certificate.md)
 - [A loaded script was forgotten, and half of a `MULTI` applied](bugs/loaded-script-is-forgotten.md)
 - [A node made redis-py send a whole pipeline again](bugs/loading-makes-redis-py-resend.md)
@@ -549,6 +548,7 @@ Written by `go run ./tools/journal`.
 - [One long sync kept an ignored leader in office for 4 s](bugs/one-long-sync-keeps-an-ignored-leader.md)
 - [One call of a Lua function outran the time limit](bugs/one-lua-call-outruns-the-time-limit.md)
 - [A few of a dozen `FLUSHDB`s at once ended as `UNKNOWN`](bugs/one-of-many-deletions-ends-unknown.md)
+- [The only voter that could lead stepped down while another caught up](bugs/only-leader-steps-down-for-its-own-queue.md)
 - [A directory votes although its copy has run on another machine](bugs/original-votes-after-its-copy-ran.md)
 - [A few seconds of failed reads make a salvage give up all of a node's data](bugs/outage-gives-up-all-data.md)
 - [A few seconds of failed reads retire sound stores](bugs/outage-retires-sound-stores.md)
@@ -568,8 +568,10 @@ Written by `go run ./tools/journal`.
 - [A node that was paused during a restore gave keys more time than they had left](bugs/paused-node-lengthens-restored-keys.md)
 - [A node that woke from a pause ran Redis writes whose clients had given up](bugs/paused-node-runs-an-old-write.md)
 - [A voter that paused in every interval supported a dead leader for ever](bugs/pausing-voter-supports-a-dead-leader.md)
+- [phpredis returns an empty array for an unknown `EXEC` within a pipeline](bugs/phpredis-hides-an-exec-amid-a-pipeline.md)
 - [phpredis took an unknown `EXEC` for a failed `WATCH`](bugs/phpredis-hides-an-unknown-exec.md)
 - [After `hScan`, `sScan` or `zScan`, phpredis returned the values of other keys](bugs/phpredis-hscan-shifts-replies.md)
+- [Outside `pipeline()`, phpredis misread an unknown `EXEC`](bugs/phpredis-misreads-a-lone-unknown-exec.md)
 - [The usual `WATCH` loop of phpredis applied an unknown `EXEC` twice](bugs/phpredis-repeats-an-unknown-exec.md)
 - [After an error of `SCAN`, phpredis returned the values of other keys](bugs/phpredis-scan-shifts-replies.md)
 - [After a `scan` in another database, phpredis returned the values of other keys](bugs/phpredis-shifts-after-select.md)
@@ -577,6 +579,7 @@ Written by `go run ./tools/journal`.
 - [phpredis waited for a minute after an `EXEC` that had failed, or took it for a failed `WATCH`](bugs/phpredis-waits-after-a-failed-exec.md)
 - [Another client's `MGET` hung a Redis pipeline, which was then closed](bugs/pipeline-misses-its-wake-up.md)
 - [Pipelines of small commands ran every replica out of memory, again at each start](bugs/pipelines-poison-the-log.md)
+- [After a failed `WATCH`, an unrelated `EXEC` is null](bugs/plain-exec-is-null-after-a-failed-watch.md)
 - [The plan of `recover` showed a leftover like a replica](bugs/plan-hides-a-leftover.md)
 - [The plan of `recover` did not warn of a replica that an earlier recovery had set aside](bugs/plan-hides-the-age-of-a-fenced-copy.md)
 - [The plan of `recover` did not warn that kept files may be old](bugs/plan-hides-the-age-of-kept-files.md)
@@ -625,10 +628,13 @@ Written by `go run ./tools/journal`.
 - [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bugs/refusals-keep-each-other-alive.md)
 - [phpredis 6 returned other keys' values after a transaction with a command that Drover lacks](bugs/refused-member-shifts-replies.md)
 - [After a refused `MULTI`, phpredis's writes returned true and were lost](bugs/refused-multi-swallows-writes.md)
+- [A refused `SCAN` is a protocol error for `redis-cli` and redis-py 4](bugs/refused-scan-is-no-reply.md)
 - [After a refused `SELECT 1`, commands for that database went to database 0](bugs/refused-select-uses-database-0.md)
 - [`EXEC` committed behind a `WATCH` that had been refused unread](bugs/refused-watch-leaves-exec-unguarded.md)
+- [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A removed witness took an answer that showed nothing, and deleted its forked log](bugs/removal-takes-an-empty-answer.md)
 - [A removed password works long after its two seconds](bugs/removed-password-lingers.md)
+- [Renames add to a key's time while no process sees the key twice](bugs/renames-by-strangers-add-up.md)
 - [Each `RENAME` makes a key's time to live a little longer](bugs/renames-lengthen-a-time-to-live.md)
 - [The scrub's renewal of old tables went past the disk's margin](bugs/renewal-passes-the-margin.md)
 - [A repair stamped a bad sector as sound, and the next start lost the whole log](bugs/repair-stamps-a-bad-sector-as-sound.md)
@@ -664,6 +670,8 @@ Written by `go run ./tools/journal`.
 - [Saving a revocation made every password fail for a moment](bugs/saving-a-revocation-voids-passwords.md)
 - [A pipelined scan passes a write that got `TRYAGAIN`](bugs/scan-passes-a-refusal.md)
 - [A script whose outcome was unknown was sent again, and counted twice](bugs/script-in-doubt-counts-twice.md)
+- [A script whose load was in doubt could survive `SCRIPT FLUSH`](bugs/script-load-survives-a-flush.md)
+- [A script that changes two busy keys can fail, and holds up others](bugs/script-on-two-busy-keys-fails.md)
 - [Scripts on a sound key waited for another script's dead range](bugs/script-waits-for-anothers-range.md)
 - [A pipelined script that declared no key overtook its neighbours](bugs/script-without-keys-overtakes.md)
 - [A script without keys passed a failed write of its pipeline](bugs/script-without-keys-passes-a-failed-write.md)
@@ -779,6 +787,7 @@ Written by `go run ./tools/journal`.
 - [A script that reads five values starves behind other scripts on its first key](bugs/weighing-starves-a-script.md)
 - [An old disk serves although a peer that saw it is up](bugs/witness-is-not-asked.md)
 - [A node that woke from a pause ran a `SCRIPT FLUSH` whose client had left](bugs/woken-node-flushes-scripts.md)
+- [A node that wakes from a pause can run the tail of a long pipeline, over later writes](bugs/woken-node-runs-a-pipelines-tail.md)
 - [A planner that woke from a pause called a sick cluster healthy](bugs/woken-planner-calls-healthy.md)
 - [A Redis write behind a doubt could take 5 s](bugs/write-behind-a-doubt-gets-more-time.md)
 - [A Redis write behind an unknown one ended as unknown too, long after the majority was lost](bugs/write-behind-a-doubt-is-unknown.md)
