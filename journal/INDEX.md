@@ -20,6 +20,7 @@ Written by `go run ./tools/journal`.
 - [A check of cost, by counts](decisions/check-of-cost.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
+- [Flushes and compactions are paced by their keys too](decisions/compactions-by-keys.md)
 - [Conditional writes are decided by the leader](decisions/conditional-writes.md)
 - [The control plane](decisions/control-plane.md)
 - [One loop, several cores](decisions/cores.md)
@@ -547,6 +548,7 @@ Written by `go run ./tools/journal`.
 - [One link lost its large packets, and the ranges that needed it stayed down](bugs/one-link-loses-large-packets.md)
 - [One long sync kept an ignored leader in office for 4 s](bugs/one-long-sync-keeps-an-ignored-leader.md)
 - [One call of a Lua function outran the time limit](bugs/one-lua-call-outruns-the-time-limit.md)
+- [A cluster of one node cannot move to another machine](bugs/one-node-cannot-move.md)
 - [A few of a dozen `FLUSHDB`s at once ended as `UNKNOWN`](bugs/one-of-many-deletions-ends-unknown.md)
 - [The only voter that could lead stepped down while another caught up](bugs/only-leader-steps-down-for-its-own-queue.md)
 - [A directory votes although its copy has run on another machine](bugs/original-votes-after-its-copy-ran.md)

@@ -15,7 +15,7 @@ func TestWhoConfirmsARead(t *testing.T) {
 	c.wait("--even")
 	c.pauseMoves()
 	c.run("put", "k", "v")
-	leader, client := c.leaderOf("k"), c.dial()
+	leader, client := c.leaderOf("k"), c.dial(c.Nodes()...)
 	bare, get := dialOne(t, leader), wire.Request{Op: wire.Get, Range: c.ranges("--key", "k")[0].ID, Key: []byte("k")}
 	for _, asker := range []struct {
 		name     string
