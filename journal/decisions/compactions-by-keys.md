@@ -47,10 +47,13 @@ One node on two cores of a shared VM had 5.6 GB, 25,000 writes and 31,000 reads 
 
 | | Old | New |
 |---|---|---|
-| Cores in the worst quarter second | 1.87 | 1.36 |
-| In the worst of twenty | 1.64 | 1.24 |
-| Cores on average | 0.82 | 0.66 |
-| Compacted, MB a second | 8.1 | 6.6 |
-| Sublevels at the end | 2 | 4 |
+| Cores in the worst quarter second | 1.87; 1.41; 1.40 | 1.36; 1.20; 1.25 |
+| In the worst of twenty | 1.64; 1.21; 1.17 | 1.24; 1.05; 1.05 |
+| Cores on average | 0.82; 0.66; 0.64 | 0.66; 0.64; 0.64 |
+| Compacted, MB a second | 8.1; 6.7; 9.2 | 6.6; 5.8; 7.0 |
+| Sublevels at the end | 2; 4; 3 | 4; 4; 4 |
 
-That is one run of each. The lower average is work that was put off, and no saving. Neither a growth nor the surge was run with it.
+The runs went old, new, new, old, old, new, and the machine was busiest in the first two. So the bursts are a tenth to a quarter lower, and no CPU is saved.
+With 570 MB of data, compactions are small, and this shows less than the study's 5.5 GB did. Neither a growth nor the surge was run with it.
+
+*Wrong guess:* that the first pair's lower average was work put off. The later runs show that it was the machine.
