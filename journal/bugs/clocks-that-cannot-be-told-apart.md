@@ -6,7 +6,7 @@
 
 | How it shows | The history that looks the same |
 |---|---|
-| A leader's clock begins to gain 1%. Keys are early by up to about 10 ms and three round trips, in all | No clock is wrong. Heartbeats take ever longer one way, and ever less the other |
+| A leader's clock begins to gain 1%. Keys are early by up to about 10 ms and three round trips, each time | No clock is wrong. Heartbeats take ever longer one way, and ever less the other |
 | One of three nodes is down, and then a follower's clock begins to lose 1%. Keys are 1% late | The leader's clock has begun to gain 1% |
 
 **Why it was left.** In the second case any rule is late in one history or early in the other. We chose late. Before the agreed clock, the keys were on time here and early there, so this lateness is that fix's price.
