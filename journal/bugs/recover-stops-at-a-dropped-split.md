@@ -31,18 +31,25 @@ That entry follows the first write, so no truncation takes it and leaves the wri
 When a replay has no more entries, it hashes its data over the span of each later baseline. If they match, it has exactly the range's state, and goes on from there, transactions and deadlines included.
 The records have the generation, so an ancestor is never taken for a part. Merged and rebuilt ranges get baselines too.
 
-**Cost.** A new kind of entry, from cluster version 0.4.0 on. A leader reads each new range once, paced like its other scans, and storage keeps what is overwritten meanwhile.
-Up to 2 s of rest follow each read. So by reckoning, 64 large ranges that wait on one node delay the return of deleted keys' space by over two minutes. That was not measured. To give them up sooner would cost their baselines.
+**Cost.** A new kind of entry, from cluster version 0.4.0 on. A leader reads each new range once, and storage keeps what is overwritten meanwhile.
 A range that has only ever been a transaction's participant has no session to show a write, and is read once by each leader that writes to it. A recovery reads all logs of the dead ranges that have no sound copy.
 The script `merge_offer_comes_twice` showed that the entry could make a range give up a merge, so a range that is about to merge logs none.
 It also hid two kept bugs. `txn_renews_behind_a_lock` now lets it pass first. The saturated growth caught its bug in only two draws of four, and now runs three.
 
+**Two gaps closed in 0.5.0.** In 0.4.0 up to 2 s of rest followed each read, so 64 waiting ranges could keep deleted keys' space for over two minutes. A leader therefore took no baseline beyond 64, or on a nearly full disk.
+The rest was the fault: it saves no work, since a range is read once. Now a node reads its new ranges one after another without it, and skips none.
+The price is one busy background worker, and overwritten data that stays, for as long as a crowd of new ranges takes to read. That was not measured with large ranges.
+We first dropped the rest only while over 64 waited. But the last 64 then waited as long as ever, and a change of leader would have cost their baselines.
+
 **What is left.** A part without a baseline. For one that 0.3.0 first wrote to, no fix can exist: see the second row above.
-A leader also logs none if it loses the range before it has read it, if its disk is nearly full, if 64 of its ranges already wait, or if the range was born with 64 KiB of locks.
-An independent review upheld the proof for 0.3.0, so that case is closed as a limit. **The proof does not cover these four,** which is why the entry stays open. They are a choice: no write waits for a baseline.
+A leader also logs none if it loses the range before it has read it, or if the range was born with 64 KiB of locks. A range may hold 64 MiB of those, so no greater limit on one entry closes that.
+By the code, it also drops a baseline whose read ends during a transfer of leadership or a merge, even if that is then given up. No test shows that.
+An independent review upheld the proof for 0.3.0, so that case is closed as a limit. **The proof does not cover these,** which is why the entry stays open. They are a choice: no write waits for a baseline.
 Followers could hold a view too, and hash it once they lead. That was not built: each would need a timer to let go of it, and a restart of all three would still lose the view.
 
 **Tests.** `TestARecoveryReplaysAPartWhoseParentHasDroppedTheSplit`, `TestARecoveryReplaysNothingPastADroppedWrite`, and `TestAReplayFromBaselinesGivesWhatTheReplicasHad`, whose 20 seeds all fail without the fix.
 `TestARecoveryListsAPartWithoutABaseline` demands the copy's value, in a span that is listed as a leftover. `TestARecoveryReplaysAPartWhoseFirstLeaderDiedBeforeItsBaseline` is expected to fail.
+That used to make its first write before the logs were truncated, and so failed without its fault too. It now passes without it.
+`TestARecoveryReplaysAPartThatWasFirstWrittenInACrowd` and `TestARecoveryReplaysAPartThatWasFirstWrittenOnATightDisk` fail with the rules of 0.4.0.
 
 A real node kept old files, split, took 500 MB into the parent, a put and an increment into the part, and then got a bad block there. `recover` used to lose both writes, and now keeps both. With a write in the gap it keeps neither, as before.

@@ -8,9 +8,6 @@ import (
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
-// mostBaselines bounds those of a node that wait to be hashed, since each keeps storage from dropping what is overwritten.
-const mostBaselines = 64
-
 // A baseline is a leader's way to a statemachine.Baseline. No write waits for it.
 type baseline struct {
 	passed  bool // The term has had a write.
@@ -26,29 +23,27 @@ func (b *baseline) begin(r *Replica) {
 	}
 	b.passed = true
 	hasParent := r.Range() != ranges.SystemRange && r.Range() != ranges.FirstRange
-	if !hasParent || r.Settings.DiskTight || r.env.baselines.Load() >= mostBaselines {
+	if !hasParent || r.Settings.NoBaselines {
 		return
 	}
 	b.records = r.State.BaselineRecords()
 	if b.records != nil {
 		b.decoder = r.State.Decoder()
 		b.data = r.env.Engine.CachedView(r.State.Home.Space, r.State.Desc.Span)
-		r.env.baselines.Add(1)
 		r.env.WantBaseline(r)
 	}
 }
 
 // take returns the data, which the caller must close.
-func (b *baseline) take(env *Env) ([]engine.Record, engine.View) {
+func (b *baseline) take() ([]engine.Record, engine.View) {
 	records, data := b.records, b.data
 	b.records, b.data = nil, nil
-	env.baselines.Add(-1)
 	return records, data
 }
 
 func (b *baseline) giveUp(env *Env) {
 	if b.data != nil {
-		_, data := b.take(env)
+		_, data := b.take()
 		env.Read(data.Close, func() {})
 	}
 }
@@ -58,7 +53,7 @@ func HashBaseline(r *Replica) (work func() error, done func(), wanted bool) {
 	if r.lead == nil || r.lead.baseline.data == nil {
 		return nil, nil, false
 	}
-	records, data := r.lead.baseline.take(r.env)
+	records, data := r.lead.baseline.take()
 	c, decoder := statemachine.Baseline{Records: records}, r.lead.baseline.decoder
 	work = func() (err error) {
 		c.Sum, err = statemachine.Hash(records, func(visit func(key, value []byte) bool) error {

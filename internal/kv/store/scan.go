@@ -4,12 +4,16 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
 // scans is a queue of leaders that want to read through their ranges. One scan runs at a
 // time, and a pause many times as long follows it. So scans take a small, fixed share of the
 // node, however much is written.
+//
+// Baselines get no pause. A range needs only one, and while that waits it keeps storage from dropping
+// what is overwritten, and is lost if the leader changes.
 type scans struct {
 	queue []*replica.Replica
 	next  clock.Time
@@ -37,8 +41,10 @@ func (s *Store) startScan(sc *scans, begin func(*replica.Replica) (func() error,
 		}
 		sc.next = clock.Never
 		s.env.Run(Background, work, func() {
-			ended := s.refreshNow()
-			sc.next = ended.Add(min(max(scanRestFactor*ended.Sub(now), minScanRest), maxScanRest))
+			sc.next = s.refreshNow()
+			if sc != &s.baselines || mutant.On("baselines-rest") {
+				sc.next = sc.next.Add(min(max(scanRestFactor*sc.next.Sub(now), minScanRest), maxScanRest))
+			}
 			done()
 		})
 	}

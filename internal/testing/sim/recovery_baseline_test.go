@@ -61,8 +61,30 @@ func TestARecoveryReplaysAPartPastADroppedSweepAndMerge(t *testing.T) {
 	}
 }
 
+func TestARecoveryReplaysAPartThatWasFirstWrittenOnATightDisk(t *testing.T) {
+	s := recoverPastADroppedSplit(t, "tighten-disk\n")
+	if got := s.run("get x"); got != "get x: ok new\n" {
+		t.Errorf("the write is lost: %s", got)
+	}
+}
+
+// A hundred other parts get their first writes just before it, and each takes a while to read.
+func TestARecoveryReplaysAPartThatWasFirstWrittenInACrowd(t *testing.T) {
+	var starts, puts string
+	for i := range 100 {
+		starts, puts = starts+fmt.Sprintf(" c%02d", i), puts+fmt.Sprintf("put c%02d v\n", i)
+	}
+	p := plainProfile(4)
+	p.log.RetentionBytes = 96 << 10 // The crowd's entries must not push that write out of the logs.
+	s := recoverThePart(t, p, "put x old\nwait 5s\nkeep-data n1\nsplit"+starts+" m"+dropTheSplit+
+		"late-scans by=200ms\n"+puts+"put x new\nheal\nwait 5s")
+	if got := s.run("get x"); got != "get x: ok new\n" {
+		t.Errorf("the write is lost: %s", got)
+	}
+}
+
 // noBaselines leaves logs as 0.3.0 has stored them.
-const noBaselines = "tighten-disk n1 n2 n3 n4\n"
+const noBaselines = "no-baselines\n"
 
 // Nothing shows that such a part's log follows from the copy. The key goes back to the copy's value, and the report says so.
 func TestARecoveryListsAPartWithoutABaseline(t *testing.T) {
@@ -76,16 +98,14 @@ func TestARecoveryReplaysAPartWhoseFirstLeaderDiedBeforeItsBaseline(t *testing.T
 	if knownbug.Expect(t, "recover-stops-at-a-dropped-split", "the write is lost") {
 		return
 	}
-	s := recoverPastDropped(t, plainProfile(4), `put x old
-		wait 5s
-		keep-data n1
-		split m
-		wait 1s
-		late-scans n1 by=3s
+	s := recoverThePart(t, plainProfile(4), "put x old\nwait 5s\nkeep-data n1\nsplit m"+dropTheSplit+`late-scans n1 by=3s
 		put w first
+		wait 1s
 		kill n1
 		heal
-		wait 5s`)
+		wait 5s
+		put x new
+		wait 2s`)
 	if got := s.run("get x"); got != "get x: ok new\n" {
 		t.Errorf("the write is lost: %s", got)
 	}
@@ -126,14 +146,16 @@ func recoverPastADroppedSplit(t *testing.T, beforeSplit string) *script {
 
 // recoverPastDropped takes a history that keeps a copy, and ends with a range that begins at m.
 func recoverPastDropped(t *testing.T, p profile, history string) *script {
+	return recoverThePart(t, p, history+dropTheSplit+"put x new\nwait 2s")
+}
+
+// dropTheSplit has every log drop the entries that it has so far.
+const dropTheSplit = "\nwait 1s\nfill a kib=400\nwait 5s\n"
+
+// recoverThePart plays a history, and then recovers from the loss of the data of the range that begins at m.
+func recoverThePart(t *testing.T, p profile, history string) *script {
 	s := newScript(t, p)
-	s.run(history + `
-		wait 1s
-		fill a kib=400
-		wait 5s
-		put x new
-		wait 2s
-		plan-unwell dead-after=1h paused`)
+	s.run(history + "\nplan-unwell dead-after=1h paused")
 	report := s.recoverWithout(func() {
 		for _, n := range s.nodes {
 			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.desc.Span.Start == "m" })

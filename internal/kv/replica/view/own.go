@@ -32,6 +32,7 @@ type Settings struct {
 	LowReserve  bool // The full disk has used half of its reserve as well.
 
 	HastyMerges bool // Ranges merge whatever their size and use. Only the simulator sets it.
+	NoBaselines bool // As in the logs of 0.3.0. Only the simulator sets it.
 
 	LogScrubBytesPerS int64 // The pace at which the log's files are checked. Zero means never.
 
