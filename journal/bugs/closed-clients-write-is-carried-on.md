@@ -19,6 +19,8 @@ A node that runs a script waited for its keys' range, and then committed. The ho
 Neither can know whether the client is still there, and no message takes a request back. So each now *hands the command back* with an ordinary refusal once the range has answered, and the port decides whether to send it again.
 
 Handing back every slow transaction starved those on a link with a lag of 1.1 s: `txn_recovers_from_a_late_vote` failed. So a retry is patient. The runner remembers it by its ID, and a home simply waits for all that begin within 2 s.
+That script still failed in 5 draws of 12: a repeated `Prepare` of the attempt that was handed back locked its key again, and the retry met that lock. A Go client gains nothing by all this, so only the Redis port's transactions are now handed back: 0 of 12.
+Through that port, a transaction whose other range takes over a second can still run out of time for this reason.
 
 Clients that counted twice, of 60 for each kind, on a crowded machine. They rested for 0.2 s between commands. The leader was killed three times and paused three times.
 Version 5 was not at hand, so they ran redis-rb 4.8 with a timeout of 1 s. That does not resend a `MULTI`, so for the first and last rows the program did the resending, as version 5 does.

@@ -28,4 +28,4 @@ The machine was shared, so the times are rough. The silence that is left is [the
 
 **Why the simulator missed it.** Its links never had anything unsent. A throttled one now does.
 
-**Tests.** The three scripts `only_leader_waits_*`. They fail with the kept bug `backlog-deposes-leader`, which is the old rule.
+**Tests.** The three scripts `only_leader_waits_*`. The kept bug `backlog-deposes-leader` is the old rule. With it the two on bulk fail in 12 draws of 12, and the one on the link in only 2.

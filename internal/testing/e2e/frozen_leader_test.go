@@ -21,7 +21,8 @@ func TestALeaderWhoseClockLosesTimeGivesNoStaleRead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startFaulty(t, 3)
 			c.wait("--even")
-			c.run("put", "k", "old")
+			long := strings.Repeat("old ", 10_000) // It is read by another way.
+			c.store(dataset{"k": "old", "long": long})
 			old, get := c.leaderOf("k"), wire.Request{Op: wire.Get, Range: c.ranges("--key", "k")[0].ID, Key: []byte("k")}
 			steady := dialOne(t, old)
 			if resp := askOnce(t, steady, get); string(resp.Value) != "old" {
@@ -32,16 +33,16 @@ func TestALeaderWhoseClockLosesTimeGivesNoStaleRead(t *testing.T) {
 			defer c.isolate(old)()
 			defer c.proxies[old.Index].SlowClock(0)
 			eventually(t, func() error { // A Go client would stay with the old leader, which still answers it.
-				if reply := askRedis(t, c.others(old)[0], "SET k new"); reply != "+OK" {
-					return fmt.Errorf("SET got %q", reply)
-				}
-				return nil
+				return replies(t, c.others(old)[0], "MSET k new long new", "+OK")
 			})
 
 			for asker, conn := range map[string]*transport.Conn{"an old connection": steady, "a new one": dialOne(t, old)} {
 				if resp := askOnce(t, conn, get); string(resp.Value) == "old" {
 					t.Errorf("%s reads the old value", asker)
 				}
+			}
+			if get.Key = []byte("long"); string(askOnce(t, steady, get).Value) == long {
+				t.Error("an old connection reads the old long value")
 			}
 			if reply := askRedis(t, old, "GET k"); reply == "old" {
 				t.Error("the leader's own Redis port reads the old value")

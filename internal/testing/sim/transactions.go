@@ -51,7 +51,7 @@ func (t *transactor) start(load *workload) {
 	t.keepBackingUp()
 	for range 2 + t.c.IntN(4) {
 		cl := t.c.newClient()
-		cl.careless = t.c.chance(0.5)
+		cl.careless, cl.ofPort = t.c.chance(0.5), t.c.chance(0.5)
 		t.next(cl, load)
 	}
 	t.c.net.intercept = t.ignoresTransfers
@@ -126,6 +126,9 @@ func (cl *client) transact(record *txncheck.Record, way txncheck.Way, timeout ti
 		return
 	}
 	req := record.Request()
+	if cl.ofPort {
+		req.Options.Flags |= wire.PastGate
+	}
 	if way == txncheck.AsPlain {
 		req = txncheck.Plain(&record.Transaction)
 	}

@@ -66,6 +66,7 @@ func transacting(way txncheck.Way) func(*script, args) {
 		record, done := txncheck.Record{Transaction: s.transaction(a)}, false
 		cl := s.informedClient(slices.Collect(record.Keys())...)
 		cl.only, cl.firstDelay = nodeNamed(a.named["at"]), duration(cmp.Or(a.named["first-delayed"], "0"))
+		cl.ofPort = slices.Contains(a.words, "of-port")
 		cl.transact(&record, way, duration(cmp.Or(a.named["retrying"], answerWithin.String())), func() {
 			done = true
 			line := [...]string{txncheck.Unknown: "unknown", txncheck.Applied: "ok", txncheck.NotApplied: "not applied"}[record.Fate]

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // absentees are the ranges that owed a vote when an attempt was given up, and have given none since. It maps their ends to when that is forgotten.
@@ -44,14 +45,14 @@ func (co *coordinator) mayLockInVain(r *run) bool {
 // A range may take its time over a Prepare of more than quickPrepareBytes.
 const quickPrepareBytes = 64 << 10
 
-// handBackIfLate refuses a Commit if the answer to its Prepare of some size may have waited out an outage. Only its sender knows whether
+// handBackIfLate refuses a Redis port's Commit if the answer to its Prepare of some size may have waited out an outage. Only its sender knows whether
 // the client still waits, or has sent it again as a new command. The range may be only slow, so the next Commits wait for it.
 func (co *coordinator) handBackIfLate(a *attempt, size int) {
 	longest := maxSilence
 	if a.manner == probing {
 		longest = reviewEvery // Its client has waited for an earlier run too.
 	}
-	if !a.voted && !a.patient && size <= quickPrepareBytes && co.Now().Sub(a.heardAt) >= longest {
+	if a.call.Req.Options.Has(wire.PastGate) && !a.voted && !a.patient && size <= quickPrepareBytes && co.Now().Sub(a.heardAt) >= longest {
 		co.patientUntil = co.Now().Add(maxRun)
 		co.giveUp(a, refusal(backDetail))
 	}
