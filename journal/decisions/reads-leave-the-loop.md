@@ -40,6 +40,30 @@ It does not model expiry, or two live copies of one node. Against those, a basis
 - **A client whose followers had both said no waited its full 100 ms,** if their words came after the leader's answer, and then rested for a second. Only a test of each order showed it. A word now settles an answer either way.
 - **Deleting the lease took the teeth from the kept bugs of its timers.** No read of this release depends on them, but one of 0.4.0 with `--reads lease` does, during an upgrade. The simulator now holds every leader to that rule as well.
 - A range's clock, which a client asks for before its first write, had been given under the lease even without `--reads lease`. It is now confirmed, which costs that first write a round trip.
+- **Those questions lengthened the queue of a starved leader.** With a node stopped 95% of the time and a new client for each write, writes waited 56 to 64 s in all over six draws, where they wait 48 to 50 for a dead node, and waited 44 to 49 under 0.4.0.
+  `TestNoSeverityIsWorseThanBothHealthyAndDead` failed. Answering at once and holding the write until the confirmation gained nothing, and was not kept. Asking only by heartbeats gave 44 to 50, so the messages were the cost.
+  A slow peer now gets a question every 250 ms: 50 to 57. **The test passes in its own draw by under a second, and in only two of those six.** 0.4.0 passed three. An asker could confirm the clock itself, which was not built.
+
+## What it gave
+`drover-lab bench grow --short --hold 20s --before 20s`, in turns with 0.4.0, on a VM of 32 cores that ran nothing else. Each build had its own client and load, with seeds 1 to 3. No request failed, and no answer was wrong.
+The second column has A, B, the scans and the first fixes of right answers, but neither the paced compactions nor the new load generator. The host kept the VM's cores waiting for 276 and 133 s in the first pair of runs, and under 52 s in the others.
+
+| | 0.4.0 | With cheap reads |
+|---|---|---|
+| CPU for a request, µs | 61.2, 60.4, 61.6 | 38.0, 33.6, 33.9 |
+| Write p50 during the moves, ms | 23.2, 15.2, 14.0 | 4.6, 3.8, 4.0 |
+| **Write p99 during the moves, ms** | 79, 211, 4,260 | 42, 56, 72 |
+| Write p99 before them, ms | 39, 45, 29 | 7.7, 25, 5.5 |
+| Read p50; p99 during, ms | 17, 11.6, 11.4; 52, 36, 348 | 1.3, 1.1, 1.2; 5.0, 3.6, 4.4 |
+| Until even, s | 108, 95, 93 | 74, 74, 74 |
+
+So a request costs 0.55 of what it did, which is what 0.3.0 took under a lease. The aim of 0.35 needs cheaper writes. A, B and the scans were timed apart only in the trial above.
+
+| Counted by `tools/cost`, for one get | Statements | Allocations | Packets |
+|---|---|---|---|
+| Alone | 12,283 → 966 | 43.8 → 6.4 | 10.1 → 4.0 |
+| In a burst of 96 | 3,560 → 506 | 15.1 → 0.24 | 0.51 → 0.06 |
+| The same through the Redis port | 4,833 → 1,994 | 20.7 → 6.0 | 0.49 → 0.17 |
 
 ## Scans
 Each layer of recent writes also lists them by range, so a short scan sorts only its own range's few. In the trial a scan of ten keys fell from 48 µs to 18.

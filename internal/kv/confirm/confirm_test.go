@@ -176,6 +176,13 @@ func TestHeartbeatsConfirmWhileQuestionsAreSlow(t *testing.T) {
 	if !h.tick(0) {
 		t.Fatal("the next claim waits for the slow questions again")
 	}
+	if len(h.questions[2]) != 1 {
+		t.Fatalf("the slow peer has been asked %v", h.questions[2])
+	}
+	h.answer(2)
+	h.tick(HoldFor)
+	h.claim(b)
+	h.tick(0)
 	h.answer(2)
 	h.claim(b)
 	if h.tick(0) {

@@ -18,7 +18,8 @@ const (
 	askGap = time.Millisecond
 
 	// Questions wait behind Raft's messages. After hailAfter the peers are asked by heartbeats too, which have a connection
-	// of their own, but stop all loops at both ends. Peers whose last answers took that long are asked so at once.
+	// of their own, but stop all loops at both ends. Peers whose last answers took that long are asked so at once,
+	// and get a question only every HoldFor, since questions would lengthen the queue.
 	hailAfter = 50 * time.Millisecond
 
 	// HoldFor is how long a Claim waits to be confirmed.
@@ -244,6 +245,7 @@ func (c *Confirmer) ask(now clock.Time) (next clock.Time) {
 	for _, l := range c.busy {
 		switch again := l.asked.Add(askGap); {
 		case l.asked > l.wanted || !l.peer.Answers():
+		case l.peer.AnswerTook() >= hailAfter && now < l.asked.Add(HoldFor):
 		case l.peer.Heard() < l.asked && now < again:
 			next = min(next, again)
 		default:
