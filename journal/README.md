@@ -21,6 +21,19 @@ Many use names that have since changed: see [Old words](#old-words).
 5. [simulator](decisions/simulator.md), and then [bugs](bugs/early-bugs.md): how it is tested, and what that found.
 6. [full-size](measurements/full-size.md): what happened on real machines.
 
+## The key decisions of 0.5.0
+Release 0.4.0 was right under faults, and failed its main job on machines of 4 cores for lack of CPU.
+
+| Decision | The problem |
+|---|---|
+| [After a write's deadline, any read tells for good](decisions/reads-after-a-deadline.md) | A program that followed the manual after `UNKNOWN` counted twice, 18 times of 18 |
+| [One rule for a range's age](decisions/one-rule-for-age.md) | A dozen rules overruled each other, and a key could still be early |
+| [Reads leave the loop](decisions/reads-leave-the-loop.md) | Confirming reads took a request from 35 µs to 60 |
+| [A check of cost](decisions/check-of-cost.md), in [a shorter gate](decisions/gate-of-14-minutes.md) | No test noticed that |
+| [Compactions are paced by their keys](decisions/compactions-by-keys.md) | They took a busy node's cores in bursts |
+| [The load generator](decisions/the-load-generator.md) | Its own collections were the worst seconds of a run |
+| [Shelves](decisions/shelves.md) | A replica's write cost 24.5 µs in Pebble, and a moved GB 13 s. The store that is to replace it is built, and not yet used |
+
 ## The key decisions of 0.3.0
 Release 0.2.0 tipped over on machines of 4 cores, and had three kinds of wrong answer that we had called impossible to mend. [quarter](measurements/quarter.md) follows the first through every run, and is the best entry to read first.
 
