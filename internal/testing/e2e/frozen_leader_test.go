@@ -41,7 +41,8 @@ func TestALeaderWhoseClockLosesTimeGivesNoStaleRead(t *testing.T) {
 					t.Errorf("%s reads the old value", asker)
 				}
 			}
-			if get.Key = []byte("long"); string(askOnce(t, steady, get).Value) == long {
+			get.Key = []byte("long")
+			if string(askOnce(t, steady, get).Value) == long {
 				t.Error("an old connection reads the old long value")
 			}
 			if reply := askRedis(t, old, "GET k"); reply == "old" {
