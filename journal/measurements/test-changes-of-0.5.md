@@ -56,3 +56,28 @@ Each is as strict as its bound, with these remarks:
 - `TestAProgramThatKeepsLosingIsRefusedInTime` and `TestAFloodOfHandshakesFailsOnlyNewConnectionsOfItsHost` demand nothing of the scripts behind, and of new connections from that host. Nor do their bounds.
 - `TestALongIdleLeaderThatCannotCommitCostsAWriteOnlyARefusal` has one attempt. With an earlier one in doubt, a client would report that refusal as unknown.
 - `TestAVoterWhoseCopyLeftNoTraceIsReported` asks whichever node answers, and so does not show that each warns.
+
+## Reads off the loop, `0a052327`, and the commits behind it
+A second reviewer, who made none of these changes either, judged these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Seven scripts with new timings or routes, from `late_acknowledgement_ends_the_wait` to `txn_waiting_reads_keep_no_queue_shut` | Staged anew | Accepted. Of 36 kept bugs that name a new or changed script, or concern reads and support, each fails its script, and each script passes without. Two scripts have no kept bug, and were *read*. In `txn_votes_keep_no_queue_shut` the write is answered two votes later, and still before the last |
+| `lease_across_moves` | A read is now refused | Stricter |
+| `frozen_leader_gives_no_stale_read`, `stalled_leader_has_a_slow_clock`, `read_needs_no_clock` | One kind of read, where there were three | Accepted. The kind that is left is the only one that a node confirms |
+| Two scripts, three kept bugs and the tests of vouchers | Deleted | Accepted. Their mechanism is gone |
+| `checkOnlyServer`, `liveness_test.go`, `lease_test.go` | Rewritten | As strict, also for a leader of 0.4.0 that reads under a lease. With a follower's support ended 150 ms early, three scripts, `TestLeasesAndExpiryAtFullDrift` and `TestLeaseEndsBeforeItsSupport` failed |
+| The tests of a paused and a frozen leader on real nodes | No longer under leases | Accepted. With a held answer sent unconfirmed, or none held, they fail |
+| `tools/check` | No `--reads lease` | *Read.* Nothing in it now runs 0.4.0 under leases beside 0.5.0. [One check did](check-of-0.5-reads.md) |
+| `3fb709c5` | No write ends at its deadline where clocks drift by over 1% | Accepted, since the manual now lists that assumption. Real nodes [break the promise without it](check-of-0.5-reads.md#finds) |
+| `8be286a0` | A known bug's script now must pass | *Read.* Stricter |
+| `ec970c6d` | The test of redigo 1.6 is deleted | Accepted as a trade, and **not as strict:** that library gets an I/O error in place of `UNKNOWN`. The manual and the changelog say so. phpredis 5.3 threw on real nodes, 24 times of 24 |
+
+**Two gaps.** The simulator has its own asker and its own path for reads, so we planted mistakes in the real ones.
+
+| Planted | Caught by |
+|---|---|
+| An asker takes an earlier word, any word, or none after 100 ms | `TestATentativeAnswerNeedsItsFollowersWord`, each |
+| A node sends an answer from memory at once, or when its wait ends | The tests on real nodes, each |
+| **A node that asks does not check its own epoch** (`Confirmer.Own`) | Neither the router's tests nor the three of stale reads on real nodes |
+| **A read that is not in memory is answered unconfirmed** (`readPath.fetch`) | Neither the node's tests nor those three, which read only short values |
