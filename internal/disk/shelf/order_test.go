@@ -96,3 +96,18 @@ func TestAFailedWriteBackFailsTheCheckpointThatItHarmed(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestATrimKeepsWhatWasWrittenAfterItsSuggestion(t *testing.T) {
+	r := newRig(t, Options{ShelfBytes: 1 << 20})
+	r.stage(0, 1000, 100)
+	for i := range 20 {
+		r.write(Write{Key: keyOf(i), Delete: true})
+	}
+	holds(t, r.Store, r.want, manner{})
+	r.write(r.pair(5, 10))
+	r.settle()
+	if stats := r.Stats(); stats.Folds != 1 || r.shelfOf(string(keyOf(5))).span.End != string(keyOf(20)) {
+		t.Fatalf("there was no trim: %+v", stats)
+	}
+	r.verify()
+}
