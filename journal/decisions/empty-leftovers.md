@@ -15,7 +15,7 @@ A span that is left unavailable gets all its keys back if a lost disk turns up. 
 The answer is for each stretch of keys, not for each copy. The plan and the outcome come from the same answer. A node of 0.2.0 cannot be asked, so there the size decides.
 
 **Cost.** A span that really was empty needs `--allow-empty` if only a leftover of it survives, as when all its copies were damaged. An empty replica that its node had not given up still counts as a copy.
-A leftover with old keys is used as before, and marked.
+A leftover with old keys is used as before, and marked. An emptied span [keeps its leftover's transactions](../bugs/recover-drops-an-empty-leftovers-transactions.md).
 
 **Evidence.** `TestRecoverTakesALeftoverWithoutTheKeysForNoCopy` has a parent with a key on the left of the split and none on the right, and fails without the change. 300 simulated disasters pass.
 Three more losses of three real nodes lost nothing outside the listed spans. Two rebuilt a span from a leftover that had keys, and none met an empty one.

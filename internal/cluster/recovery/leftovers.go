@@ -2,7 +2,8 @@ package recovery
 
 // A leftover may be of any age, and so as old as its range's birth. If it yields no key of a stretch, even with the
 // surviving logs, then to rebuild from it is to recreate the keys as empty, which only the operator may decide.
-// Nor does an older copy take its place, since the keys may also have been deleted.
+// Nor does an older copy take its place, since the keys may also have been deleted. If the operator does decide so, the empty
+// range is still made from that leftover, since its intents and commit records say what became of transactions.
 
 import (
 	"context"
@@ -36,17 +37,15 @@ func (r *run) outdating(s *diagnosis) ranges.Fences {
 	})
 }
 
-// dropEmptyLeftovers leaves the stretches whose copy is such a leftover without one.
-func (r *run) dropEmptyLeftovers(ctx context.Context, s *diagnosis, nodes []nodeInfo) error {
+// markEmptyLeftovers marks the stretches whose copy is such a leftover.
+func (r *run) markEmptyLeftovers(ctx context.Context, s *diagnosis, nodes []nodeInfo) error {
 	return r.eachHolder(s, nodes, func(c *plan.Copy) bool { return c.Leftover }, func(i int, j job, held []*plan.Stretch) error {
 		yields, err := methodYields.call(ctx, r.env, nodes[i].Self.Addr, j)
 		if err != nil {
 			return err
 		}
 		for k, stretch := range held {
-			if !yields[k] {
-				stretch.From, stretch.EmptyLeftover = nil, true
-			}
+			stretch.EmptyLeftover = !yields[k]
 		}
 		return nil
 	})

@@ -119,7 +119,7 @@ func (r *run) fatesOf(rest ranges.Spans) (fates []api.DeadSpan) {
 
 func describeStretch(stretch plan.Stretch, logs map[ranges.RangeID][]plan.Log, allowEmpty bool) api.DeadSpan {
 	span := api.DeadSpan{KeySpan: api.KeySpanOf(stretch.Span), Remedy: api.Missing, Damaged: stretch.Damaged, EmptyLeftover: stretch.EmptyLeftover}
-	if c := stretch.From; c != nil {
+	if c := stretch.From; stretch.HasCopy() {
 		span.Remedy, span.Node, span.Dir, span.Range, span.Bytes = api.Rebuilt, c.Node, c.Dir, c.Desc.ID, c.Bytes
 		span.Leftover = c.Leftover
 		if c.Addr != "" {

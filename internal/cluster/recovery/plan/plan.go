@@ -71,9 +71,12 @@ type Stretch struct {
 
 	// Damaged says that a better copy than From holds these keys, but cannot be read.
 	Damaged bool
-	// EmptyLeftover says that From is nil because the best copy is a leftover that yields none of these keys.
+	// EmptyLeftover says that From is a leftover that yields none of these keys.
 	EmptyLeftover bool
 }
+
+// HasCopy reports whether the keys can be rebuilt without the operator's leave to make them empty.
+func (s Stretch) HasCopy() bool { return s.From != nil && !s.EmptyLeftover }
 
 // Choose divides the dead keys into stretches, in order. It chooses for each key and not for each
 // range, because the survivors of a range and of a part that split from it may overlap.
