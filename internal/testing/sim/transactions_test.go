@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/txncheck"
@@ -132,4 +133,25 @@ func (s *script) locks(a args) {
 		}
 	}
 	s.printf("%v has locked %v", a.rng, keys)
+}
+
+// A leader logs a Commit and is paused. It wakes to a retry and to its followers' old answers, and has not heard of its successor.
+func TestADeposedLeaderAnswersARetryWithItsFirstTrysOutcome(t *testing.T) {
+	s := newScript(t, plainProfile(3))
+	s.run("increment a:\nwait 2s\nhold to=n1 type=AppResp")
+	record := txncheck.Record{Transaction: s.transaction(args{words: []string{"a:+", "b:+"}})}
+	p, answers := s.node(1).process, []wire.Code{}
+	try := func() {
+		req := record.Request()
+		req.Range, req.ID, req.Deadline = ranges.FirstRange, wire.WriteID{Session: 1, Seq: 1}, clock.Never
+		p.post(0, func() { p.serve(&req, nil, 0, func(resp wire.Response) { answers = append(answers, resp.Code) }) })
+	}
+	try()
+	s.run("wait 50ms\npause n1\npass\ndrop to=n1\nincrement c:")
+	try()
+	s.run("resume n1\nwait 2ms\nrelease\nwait 100ms")
+	if !slices.Equal(answers, []wire.Code{wire.OK, wire.OK}) {
+		t.Errorf("the tries are answered with %v", answers)
+	}
+	s.expectOutput("pass\nget a:\nget b:", "get a:: ok 2\nget b:: ok 1\n")
 }
