@@ -37,6 +37,9 @@ The faults were kills, stops, pauses, cuts in one or both directions that client
 **Can the check fail?** A client that believes every tentative answer gave 35 stale reads and 7 torn transactions in five faults. A node that answers uncached reads unconfirmed gave one stale read.
 A node that does not check its own epoch gave none, so this record says little of that line.
 
+**Again at `9d23d3ad`,** after two more changes to reads and transactions: two runs with 29 faults, one of them with frozen clocks, had 204,727 calls and no stale read.
+One key was late by over a second, a second into a freeze and so before another replica could take over. The manual allows that.
+
 ## Memory, and a client that falls behind
 Nodes had `--memory 256MiB`, so the limit is 320. A modest client sent 200 calls a second, and none of them failed.
 
@@ -69,7 +72,7 @@ At 87,000, on cores that another cluster shared, it failed none either, but afte
    The same pauses with a running clock gave none. With 5 s deadlines and freezes of 6 s, no write ended as unknown. Only the journal had this assumption, and the guarantees now have it.
 2. **A library's resend still counts twice,** as the README now says. redis-rb 5 could not be installed, so this was 4.8 with its timeout of 1 s and one resend.
 3. **That promise also needs a leader of 0.5.0,** which the manual of `f6a18d00` does not say. This is by reading.
-4. **Two planted stale reads pass the tests:** see [the review](test-changes-of-0.5.md).
+4. **Two planted stale reads pass the tests:** see [the review](test-changes-of-0.5.md). Since `5b60feed` each fails one.
 5. `TestWhoConfirmsARead` always failed, for want of an address. `f6a18d00` mends it.
 
 **Not traced.** One run with five replicas had 6,911 refusals and a call of 13 s, while the machine's load was about 150. The other's slowest Go call took 1.8 s. A client of 0.4.0 had one of 6.1 s in a mixed run.

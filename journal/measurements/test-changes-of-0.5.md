@@ -81,3 +81,12 @@ A second reviewer, who made none of these changes either, judged these.
 | A node sends an answer from memory at once, or when its wait ends | The tests on real nodes, each |
 | **A node that asks does not check its own epoch** (`Confirmer.Own`) | Neither the router's tests nor the three of stale reads on real nodes |
 | **A read that is not in memory is answered unconfirmed** (`readPath.fetch`) | Neither the node's tests nor those three, which read only short values |
+
+`5b60feed` closes both gaps: each of the two mistakes now fails a test.
+
+## Three later commits
+| Commit | Change | Verdict |
+|---|---|---|
+| `2e7128f5` | Three tests keep baselines out by a new command, and a known bug has a new history | Accepted. The expectations are the same. Its new kept bug fails, and so does `old-split-id-proves-a-commit`. The known bug's history was *read* |
+| `5b60feed`, which did not list it | Only a Redis port's transaction is handed back, and `backlog-deposes-leader` has another script | Accepted. The script keeps its case and gains one, and the kept bug fails its new script |
+| `71e267a6`, which did not list it | `TestHeartbeatsConfirmWhileQuestionsAreSlow` waits 250 ms for a slow peer's next question | *Read.* That is the change, and the test now also counts the questions |
