@@ -19,6 +19,10 @@ All the rules above are gone. No format changed.
 - If only one voter that is up took the last write on time, keys are late by the others' lag, or by 1% of the time since the last entry if that is less. Three `late_*` scripts allow 6 s more, which is their lag.
 - If all machines reboot, the last write is not on a majority with right dates, and a voter stays down or has a wrong date, keys are late by the outage. `one_short_freeze_makes_no_key_early` is such a case, and allows 1.9 s more.
   The seeds' check had excused that only for a range's first deadline. It now follows the manual.
+  `TestKeysAgeInAnOutage` had such a case too, with one date behind and a kill amid 2,000 writes. It failed 17 of 32 runs, each late by the whole outage.
+  With the last write in both other logs it was on time in 60 of 60, so the test now sees to that, and `TestKeysAreLateByAtMostAnOutageThatNoMajorityCanTime` has the stream.
+  The third bound cannot leave out the voter whose date went back. It and one whose date jumped may be the only witnesses, and the third's receipt be from before a freeze.
+  Asking only for the last write *with a deadline* might do, but changes what replicas record, and was not built.
 - The third bound takes off half a second, and 0.2% of the time by which the oldest receipt of the term is behind.
 
 ## What the first trial got wrong
