@@ -32,3 +32,6 @@ On 0.3.0 it applied none twice. How bytes arrive does not say which library sent
 
 **Test.** `TestATransactionThatComesAtOnceKeepsItsConnection` and `TestPhpredisItselfThrowsAtAnUnknownExec`.
 `TestAWatchedExecThatIsSentInStepGetsItsOrdinaryError`, and on real nodes `TestAWatchedExecThatIsSentInStepFailsInTime`, keep out what was undone.
+The second began to fail every time once a reading of a range's clock always waited to be confirmed. Its `EXEC` was the node's first write to the range, so it was never sent,
+and rightly got `TRYAGAIN` after 1.9 s, where 0.4.0 gave `UNKNOWN` after 2.5. The test had always allowed that, but without the colon. It now also has a later write, which still gets `UNKNOWN`.
+In 2 of 52 runs the followers answered after their `SIGSTOP` had been sent, so it waits until they have stopped.

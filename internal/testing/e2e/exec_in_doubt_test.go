@@ -14,6 +14,13 @@ import (
 // redis-py would take its own timeout for a failed WATCH, and apply the transaction again.
 func TestAWatchedExecThatIsSentInStepFailsInTime(t *testing.T) {
 	needsCores(t, 2)
+	// A node's first write to a range waits for a confirmed reading of its clock, and so is never sent. A later one enters the log.
+	t.Run("the node's first write", func(t *testing.T) { execFailsInTime(t, "WATCH k", "MULTI", "INCR k") })
+	t.Run("a later write", func(t *testing.T) { execFailsInTime(t, "SET k 1", "WATCH k", "MULTI", "INCR k") })
+}
+
+// execFailsInTime sends commands to the leader of k, and then EXEC once that has lost its followers.
+func execFailsInTime(t *testing.T, commands ...string) {
 	c := start(t, localcluster.Options{})
 	c.store(dataset{"k": "1"})
 	leader := c.leaderOf("k")
@@ -28,11 +35,11 @@ func TestAWatchedExecThatIsSentInStepFailsInTime(t *testing.T) {
 		check(t, err)
 		return strings.TrimSpace(line)
 	}
-	for _, command := range []string{"WATCH k", "MULTI", "INCR k"} {
+	for _, command := range commands {
 		ask(command)
 	}
 	for _, n := range c.others(leader) {
-		n.Pause()
+		freeze(t, n)
 	}
 	began := time.Now()
 	reply := ask("*1\r\n$4\r\nEXEC")
@@ -42,7 +49,7 @@ func TestAWatchedExecThatIsSentInStepFailsInTime(t *testing.T) {
 	}
 	c.wait()
 	const clientTimeout = 5 * time.Second
-	if code, _, _ := strings.Cut(reply, " "); code != "-UNKNOWN" && code != "-TRYAGAIN" || took >= clientTimeout {
+	if code, _, _ := strings.Cut(reply, " "); code != "-UNKNOWN" && code != "-TRYAGAIN:" || took >= clientTimeout {
 		t.Errorf("EXEC got %s after %v", reply, took)
 	}
 	if got := c.contents()["k"]; got != "1" && (got != "2" || !strings.HasPrefix(reply, "-UNKNOWN")) {
