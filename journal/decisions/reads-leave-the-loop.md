@@ -42,7 +42,9 @@ It does not model expiry, or two live copies of one node. Against those, a basis
 - A range's clock, which a client asks for before its first write, had been given under the lease even without `--reads lease`. It is now confirmed, which costs that first write a round trip.
 - **Those questions lengthened the queue of a starved leader.** With a node stopped 95% of the time and a new client for each write, writes waited 56 to 64 s in all over six draws, where they wait 48 to 50 for a dead node, and waited 44 to 49 under 0.4.0.
   `TestNoSeverityIsWorseThanBothHealthyAndDead` failed. Answering at once and holding the write until the confirmation gained nothing, and was not kept. Asking only by heartbeats gave 44 to 50, so the messages were the cost.
-  A slow peer now gets a question every 250 ms: 50 to 57. **The test passes in its own draw by under a second, and in only two of those six.** 0.4.0 passed three. An asker could confirm the clock itself, which was not built.
+  Sending a slow peer a question only every 250 ms gave 50 to 57. That passed by luck, failed again two commits later, and `full_queues_depose_no_leader` failed 5 draws of 12, against none under 0.4.0.
+  It stays for reads, and **a range's clock is now asked for only by heartbeats,** as 0.4.0 did for a new connection: 45 to 50, and none of 12. An asker could confirm the clock itself, which was not built.
+  The dead node of that test now costs 59 to 63 s, probably because its heartbeats, and so its support, last right up to its death. So the test has more room than it had.
 
 ## What it gave
 `drover-lab bench grow --short --hold 20s --before 20s`, in turns with 0.4.0, on a VM of 32 cores that ran nothing else. Each build had its own client and load, with seeds 1 to 3. No request failed, and no answer was wrong.

@@ -20,6 +20,7 @@ type herd struct {
 	questions  map[ranges.NodeID][]wire.Confirm // On their way.
 	released   map[int]bool
 	claims     int
+	hails      bool // Of the next claims.
 }
 
 func (*herd) Withdrawn(ranges.NodeID) {}
@@ -83,7 +84,7 @@ func (h *herd) claim(b *Basis) {
 			h.t.Errorf("claim %d is released twice", number)
 		}
 		h.released[number] = confirmed
-	}), Claim{b, c.Mark()})
+	}), Claim{Basis: b, Mark: c.Mark(), Hails: h.hails})
 }
 
 func (h *herd) tick(after time.Duration) (hails bool) {
@@ -196,6 +197,19 @@ func TestPeersThatMayNotKnowQuestionsAreAskedByHeartbeats(t *testing.T) {
 	h.confirmers[1].Tick(h.now, false)
 	h.beat(2 * time.Millisecond)
 	h.confirmers[1].Tick(h.now, false)
+	h.wantReleased(map[int]bool{0: true})
+	if len(h.questions) > 0 {
+		t.Errorf("asked %v", h.questions)
+	}
+}
+
+func TestAClaimThatHailsSendsNoQuestion(t *testing.T) {
+	h := newHerd(t, 3)
+	h.hails = true
+	h.claim(h.basis(voter, voter, voter))
+	h.tick(0)
+	h.beat(2 * time.Millisecond)
+	h.tick(0)
 	h.wantReleased(map[int]bool{0: true})
 	if len(h.questions) > 0 {
 		t.Errorf("asked %v", h.questions)

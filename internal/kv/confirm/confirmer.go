@@ -30,6 +30,9 @@ const (
 type Claim struct {
 	Basis *Basis
 	Mark  clock.Time
+
+	// Hails has it asked for only by heartbeats. That is for what a write waits for: questions would lengthen its queue.
+	Hails bool
 }
 
 // A Holder waits for some claims.
@@ -95,7 +98,7 @@ func (q *fifo) add(h held) (number uint64) {
 type link struct {
 	peer    *liveness.Peer
 	waiting minheap.Heap[clock.Time, uint64] // The numbers of claims, by mark.
-	wanted  clock.Time                       // The latest of their marks.
+	wanted  clock.Time                       // One more than the latest mark of those that need a question.
 	asked   clock.Time                       // The mark of the latest question.
 	busy    bool
 }
@@ -201,10 +204,12 @@ func (c *Confirmer) takeArrived(now clock.Time, mayAsk bool) {
 			if s.epoch != 0 {
 				l := c.enlist(s.peer)
 				l.waiting.Push(h.Mark, number)
-				l.wanted = max(l.wanted, h.Mark)
+				if !h.Hails {
+					l.wanted = max(l.wanted, h.Mark+1)
+				}
 			}
 		}
-		if !mayAsk || !h.Basis.majority(func(s supporter) bool { return s.peer.Answers() && s.peer.AnswerTook() < hailAfter }) {
+		if h.Hails || !mayAsk || !h.Basis.majority(func(s supporter) bool { return s.peer.Answers() && s.peer.AnswerTook() < hailAfter }) {
 			c.hail(number)
 		}
 	}
@@ -244,7 +249,7 @@ func (c *Confirmer) ask(now clock.Time) (next clock.Time) {
 	next, question := clock.Never, wire.Confirm{}
 	for _, l := range c.busy {
 		switch again := l.asked.Add(askGap); {
-		case l.asked > l.wanted || !l.peer.Answers():
+		case l.asked >= l.wanted || !l.peer.Answers():
 		case l.peer.AnswerTook() >= hailAfter && now < l.asked.Add(HoldFor):
 		case l.peer.Heard() < l.asked && now < again:
 			next = min(next, again)
