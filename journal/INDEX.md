@@ -148,6 +148,7 @@ Written by `go run ./tools/journal`.
 - [Tests of storage, the cluster and the benchmarks that could fail by chance](measurements/chance-failures-in-storage-and-cluster-tests.md)
 - [Tests of the client, router, transport and Redis port that failed by chance](measurements/chance-failures-of-clients-and-ports.md)
 - [The record of `chaos` before 0.3.0](measurements/chaos-before-0.3.0.md)
+- [An independent check of the reads of 0.5.0](measurements/check-of-0.5-reads.md)
 - [An independent check of the right answers of 0.5.0](measurements/check-of-right-answers.md)
 - [The size of the code, before and after clearing the ground](measurements/clearing-the-ground.md)
 - [What all fixes of 0.4.0 cost a growth](measurements/cost-of-all-fixes-of-0.4.0.md)
@@ -268,6 +269,7 @@ Written by `go run ./tools/journal`.
 - [While the planner kept changing, a node's return did not end its countdown](bugs/changing-planners-miss-a-return.md)
 - [A dead node is replaced late if the planner changes every second](bugs/changing-planners-repair-late.md)
 - [The simulator demanded a timely expiry where none is promised](bugs/check-forgets-a-late-expiry.md)
+- [The simulator took a retry's shared outcome for a second leader](bugs/checker-takes-a-shared-outcome-for-two-leaders.md)
 - [Four seeds failed by mistakes of the simulator](bugs/checks-misjudge-four-seeds.md)
 - [A cache library's `clear` deleted every key of the cluster](bugs/clear-of-a-cache-empties-the-cluster.md)
 - [A Go client ignored a renewed certificate with a lower role](bugs/client-ignores-a-lower-role.md)
@@ -605,6 +607,7 @@ Written by `go run ./tools/journal`.
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bugs/recover-cannot-find-an-unknown-survivor.md)
 - [A recovery had no note for nearly all of the transactions that it tore](bugs/recover-cannot-name-every-torn-transaction.md)
 - [`drover recover` uses nothing of a log with one bad sector](bugs/recover-drops-a-damaged-log.md)
+- [`recover --allow-empty` tore a transaction that had survived](bugs/recover-drops-an-empty-leftovers-transactions.md)
 - [`recover` takes working ranges for dead if nodes join while it runs](bugs/recover-empties-a-range-that-has-moved.md)
 - [`recover` follows a split or a merge of 0.3.0 that never committed](bugs/recover-follows-a-dead-split.md)
 - [After an interrupted recovery, writes were gone from keys that it did not name](bugs/recover-forgets-the-keys-it-named.md)
