@@ -645,6 +645,7 @@ Written by `go run ./tools/journal`.
 - [A repair stamped a bad sector as sound, and the next start lost the whole log](bugs/repair-stamps-a-bad-sector-as-sound.md)
 - [A control call that arrives twice makes `verify` accuse sound replicas](bugs/repeated-control-calls.md)
 - [A repeated `recover` lost a write that one run keeps](bugs/repeated-recovery-loses-a-write.md)
+- [A range waits for a replaced leader's word, which has become rare](bugs/replaced-leader-tells-too-rarely.md)
 - [A replaced planner changed the member list, and the next never learned of it](bugs/replaced-planner-changes-the-member-list.md)
 - [The simulator's check forgot some keys of transactions, and reported a wrong answer](bugs/replay-forgets-a-transactions-keys.md)
 - [A split that never committed was taken for one that did, and lost writes](bugs/replicas-differ-in-their-records.md)

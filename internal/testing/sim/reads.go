@@ -14,13 +14,13 @@ import (
 // it hears every node both when it sends the read and when that is answered, whatever has become of them and of the network.
 type asker struct {
 	whenSent standing
-	words    map[ranges.NodeID]*wire.Supports
+	words    map[ranges.NodeID]wire.Supports
 }
 
 func (c *cluster) newAsker(req *wire.Request) *asker {
-	a := &asker{whenSent: c.standingFor(req), words: map[ranges.NodeID]*wire.Supports{}}
+	a := &asker{whenSent: c.standingFor(req), words: map[ranges.NodeID]wire.Supports{}}
 	for _, n := range c.nodes {
-		a.words[n.id] = c.supportsOf(n.id)
+		a.words[n.id] = *c.supportsOf(n.id)
 	}
 	return a
 }
