@@ -16,7 +16,7 @@ func TestGrowThroughRedisWithTheMix(t *testing.T) {
 		Run: "grow", Seed: 1, Nodes: 3, NodesEnd: 4, Ranges: 6, Bytes: 2 * mb, Frontend: FrontendRedis, Mix: true,
 		Rates:  workload.Rates{Writes: 200, Hot: 20, Reads: 200},
 		Timing: Timing{EvenTimeout: 2 * time.Minute},
-		Dir:    t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
+		Dir:    localtest.MemoryDir(t), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
 	}, func(Frame) {})
 	if err != nil {
 		t.Fatal(err)
@@ -31,7 +31,7 @@ func TestHotkeyOnRealNodes(t *testing.T) {
 		Run: "hotkey", Seed: 1, Nodes: 3, NodesEnd: 3, Ranges: 6, Bytes: 2 * mb, Frontend: FrontendRedis,
 		Rates: workload.Rates{Writes: 60, Hot: 20, Reads: 100}, Counter: workload.Rates{Writes: 100, Reads: 400},
 		Before: 2 * time.Second, Timing: Timing{EvenTimeout: 2 * time.Minute},
-		Dir: t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
+		Dir: localtest.MemoryDir(t), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
 	}, func(Frame) {})
 	if err != nil {
 		t.Fatal(err)
@@ -43,7 +43,7 @@ func TestHotkeyOnRealNodes(t *testing.T) {
 
 func TestPeakOnRealNodes(t *testing.T) {
 	report, err := Peak(t.Context(), PeakSpec{
-		Spec: Spec{Ranges: 6, Dir: t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"}},
+		Spec: Spec{Ranges: 6, Dir: localtest.MemoryDir(t), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"}},
 		Plan: peak.Plan{Seed: 1, Keys: 200, Connections: 3, Callers: []int{8}, Measure: time.Second},
 	}, func(Frame) {})
 	if err != nil {

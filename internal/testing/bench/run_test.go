@@ -20,7 +20,7 @@ func TestGrowOnRealNodes(t *testing.T) {
 		Run: "grow", Seed: 1, Nodes: 3, NodesEnd: 4, Ranges: 20, Bytes: 2 * mb,
 		Rates:  workload.Rates{Writes: 60, Hot: 20, Reads: 100},
 		Timing: Timing{EvenTimeout: 2 * time.Minute},
-		Dir:    t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
+		Dir:    localtest.MemoryDir(t), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
 	}, func(Frame) {})
 	if err != nil {
 		t.Fatal(err)
