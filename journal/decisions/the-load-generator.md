@@ -57,7 +57,7 @@ The lag includes the time that the client takes to accept a request, so a client
 Only `bench` judges this. The demo and the tests do not.
 
 *Wrong guess:* that this rule failed `TestGrowThroughRedisWithTheMix` under the race detector on a crowded machine. Its generator dropped nothing, and 15 writes ran out of a Redis command's 2.5 s.
-Its nodes then need over two cores, as those of 0.4.0 do: about 4 ms of CPU for a request in both. On four cores it failed 4 of 10 runs, all before other work on the machine had eased.
+Its nodes then need over two cores, as those of 0.4.0 do: about 4 ms of CPU for a request in both. On four cores it failed 4 of 9 runs, all before other work on the machine had eased. Three of those had delays injected into `fsync`, which later runs showed to leave the median write at 4 ms. Nodes of 0.4.0 passed 5 of 5, but not at the same moments.
 After that its write p99 was 52 and 134 ms, and 75 to 247 with nodes of 0.4.0. The bench's tests now keep their data in memory, which takes a busy disk out of it, but those four failures were in memory too.
 So under the race detector the test needs cores of its own, as the gate gives it. Without the detector it passed on two.
 
