@@ -40,6 +40,21 @@ A node that does not check its own epoch gave none, so this record says little o
 **Again at `9d23d3ad`,** after two more changes to reads and transactions: two runs with 29 faults, one of them with frozen clocks, had 204,727 calls and no stale read.
 One key was late by over a second, a second into a freeze and so before another replica could take over. The manual allows that.
 
+**Again at `5cabe2b7`,** after a range's clock went back to heartbeats, by a third checker with the same recorder and new seeds. All clusters had four nodes and three replicas.
+No read was stale, no write lost, no transaction torn and no key early. The search of one key's history ran out of time.
+
+| Cluster | Runs | Faults | Calls | Wrong |
+|---|---|---|---|---|
+| Any fault. Only this run checked deadlines, for 191 writes that a read had ruled out | 1 | 13 | 110,765 | 0 |
+| A restart, and 2 s later another node paused and cut off for 4 s | 2 | 23 | 161,747 | 0 |
+| Frozen clocks | 2 | 23 | 198,546 | **90 reads of late keys** |
+| 0.4.0 beside 0.5.0, with 14 rolls either way and clients of both. One run had `--reads lease` | 3 | 39 | 417,140 | 0 |
+
+- **88 of the late reads were in one run,** and the recorder printed only five. Those were late by 2.1 to 2.8 s, after a freeze of 2.9 s in which calls waited throughout, so it seems that no replica took over. The manual allows that.
+- **The other two were of one key, and are not traced.** It had 26 s to live, and was over 2 s late. Three of the four nodes were frozen in turn during its life, for 2.9 s each. We cannot say which row of the manual covers it, if any.
+- **With up to four clusters and two test suites on four cores,** calls waited out the whole pause after 3 of 5 restarts, as they did with 0.4.0 beside it. One mixed run had thousands of refusals and calls of 10 s, and then recovered.
+  With only two clusters, no Go call took over 1.5 s in six such pauses, or in a mixed run. That fits the known limit of a node that is still catching up, but was not traced.
+
 ## Memory, and a client that falls behind
 Nodes had `--memory 256MiB`, so the limit is 320. A modest client sent 200 calls a second, and none of them failed.
 

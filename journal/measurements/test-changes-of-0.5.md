@@ -90,3 +90,26 @@ A second reviewer, who made none of these changes either, judged these.
 | `2e7128f5` | Three tests keep baselines out by a new command, and a known bug has a new history | Accepted. The expectations are the same. Its new kept bug fails, and so does `old-split-id-proves-a-commit`. The known bug's history was *read* |
 | `5b60feed`, which did not list it | Only a Redis port's transaction is handed back, and `backlog-deposes-leader` has another script | Accepted. The script keeps its case and gains one, and the kept bug fails its new script |
 | `71e267a6`, which did not list it | `TestHeartbeatsConfirmWhileQuestionsAreSlow` waits 250 ms for a slow peer's next question | *Read.* That is the change, and the test now also counts the questions |
+
+## The last commits, up to `ade58924`
+A third reviewer, who made none of these changes, judged these.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `79602204` | A deposed leader may answer a `Commit`'s retry with its first try's outcome | Accepted. Looser, but only for an entry that committed in that leader's own term, and such an outcome is true for good. The rule does not compare the two answers, and leaves that to the history. `retry-answered-without-lease` and `write-follows-a-merge` still break it |
+| `2b490f88` | `TestKeysAgeInAnOutage` with one date behind no longer kills amid writes | Accepted, and **not as strict as 0.4.0's.** It is the step back above, and the manual's row for a voter behind and a date that went back. The new test keeps the stream, allows only the outage and not the row's further ten minutes, and checks earliness as before. Each case passed once, and nothing was planted |
+| `2dce06d6` | The test of a watched `EXEC` accepts `TRYAGAIN:`, and waits until the followers have stopped | Accepted. It had always meant to, and the key must then be unchanged. The limit is the same, and a second case is new. That one does not demand `UNKNOWN`, so it would not notice if its write stopped reaching the log. Both passed once |
+| `5cabe2b7` | The simulator's asker takes a node that has just joined to have said nothing at first | Accepted. The old code had a nil pointer there. The four kept bugs of askers that we tried still fail their scripts, and so does `old-answer-confirms-read` |
+| `614edb55` | The bench drops requests from 5 s behind, and judges its own lag | *Read.* Stricter: a dropped request counts as failed, and the run misses its limits. The checks of answers are the same |
+| `59a86382` | Four tests of the bench keep their data in memory | *Read.* The same assertions, under an easier condition. They inject no fault, but no longer meet a real disk's syncs |
+| `19e6cad5`, `8b918c23` | New tests only | *Read* |
+
+**`TestNoSeverityIsWorseThanBothHealthyAndDead` asks the same question, but its limits have grown.** Its file has not changed since `d3f6937f`. Its limits are what a dead node costs, and nothing bounds that.
+
+| One draw | Dead: slowest write | Dead: all writes | Worst of 26 severities: all writes |
+|---|---|---|---|
+| `d3f6937f` | 1.211 s | 50.9 s | 44.7 s |
+| `5cabe2b7` | 1.685 s | 59.9 s | 48.8 s, with a slowest write of 1.229 s |
+
+So the test would now let through 18% more waiting, and a write that is 39% slower. The code uses little of that room: it is within the old limit for all writes, and 18 ms over the old one for the slowest.
+Only six of the dead node's writes took over 1.15 s. Four ended 1.6 to 1.8 s into the fault, which fits one more of the simulated client's attempts of 500 ms. We did not trace the total.
