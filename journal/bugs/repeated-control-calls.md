@@ -27,6 +27,8 @@
 
 **A near miss.** The proof that a node's kept files may be deleted took "no mismatch" for agreement. With unequal indexes no longer a mismatch, it would have passed without a comparison. It now asks for agreement.
 
+**Found later,** by seed 1046 of `TestSeeds` at `e3d92e38`: a repeat from before a node's restart came after its first report since, and was counted again. The planner now keeps the numbers of the last two runs (`TestARepeatFromBeforeARestartCountsNoEventAgain`).
+
 **Left.** An event whose report was taken by one planner, and sent again to the next, is still listed twice. The simulator has no operator's calls, so real nodes test those.
 
 **Tests.** `TestARepeatedCallGetsTheFirstAnswerAndDoesNothing` and `TestACancelOfAnEarlierMoveEndsNoLaterOne` failed before. See also `TestWhatIsReportedTwiceCountsOnce`, `TestOnlyChecksumsAtOneIndexAreCompared` and `TestEveryCallSaysWhatARepeatDoes`.
