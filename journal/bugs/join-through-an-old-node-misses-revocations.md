@@ -11,3 +11,5 @@
 **Cost.** Such a join greets all members, and waits a second for one that is silent. What no upgraded member that is up knows, the node learns only from its own `ca.crl`, as in 0.3.0.
 
 **Test.** `TestANodeThatJoinsThroughAnOlderOneLearnsTheRevocations`.
+
+**In 0.5.0** that test failed once: its older node had become one of 0.4.0, which answers, and had not yet read the list when it was removed. A joining node now asks all members during any unfinished upgrade.

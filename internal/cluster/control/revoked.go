@@ -29,10 +29,10 @@ func (a *Agent) learnRevoked(ctx context.Context, addr string) error {
 	return a.cfg.Keys.Learn(revoked)
 }
 
-// learnRevokedAmidUpgrade follows a join. In a cluster that comes from before 0.4.0, each member remembers only what it has read since its upgrade.
+// learnRevokedAmidUpgrade follows a join, until the upgrade is finished. A member that came from before 0.4.0 remembers only what it has read since.
 // One that cannot be asked does not keep the node out.
 func (a *Agent) learnRevokedAmidUpgrade(ctx context.Context, list *membership.List) {
-	if a.cfg.Keys == nil || list.ClusterVersion >= version.V0_4 {
+	if a.cfg.Keys == nil || list.ClusterVersion >= version.Binary {
 		return
 	}
 	var calls sync.WaitGroup
