@@ -57,3 +57,5 @@ The runs went old, new, new, old, old, new, and the machine was busiest in the f
 With 570 MB of data, compactions are small, and this shows less than the study's 5.5 GB did. Neither a growth nor the surge was run with it.
 
 *Wrong guess:* that the first pair's lower average was work put off. The later runs show that it was the machine.
+
+**At full size it showed no gain:** see [the second comparison](reads-leave-the-loop.md#what-it-gave). The longest stalls were longer in two runs of three, which was not traced.

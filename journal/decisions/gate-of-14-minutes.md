@@ -41,3 +41,5 @@ It covers the end-to-end tests' own comparisons, their waits and commands, a clu
 It does not cover a context's deadline that a test sets for itself: many are meant to run out, and the time until `cancel` says nothing of the call.
 
 `-repeat N` runs a job N times side by side, and all must pass. Repeating the listed jobs on spare cores was not built, since there are none to spare.
+
+**Measured:** 15:56 on 32 cores, with four of them also busy with other work for most of it. `go test ./...` was the last job to end, after 15:23.

@@ -43,8 +43,8 @@ It does not model expiry, or two live copies of one node. Against those, a basis
 - **Those questions lengthened the queue of a starved leader.** With a node stopped 95% of the time and a new client for each write, writes waited 56 to 64 s in all over six draws, where they wait 48 to 50 for a dead node, and waited 44 to 49 under 0.4.0.
   `TestNoSeverityIsWorseThanBothHealthyAndDead` failed. Answering at once and holding the write until the confirmation gained nothing, and was not kept. Asking only by heartbeats gave 44 to 50, so the messages were the cost.
   Sending a slow peer a question only every 250 ms gave 50 to 57. That passed by luck, failed again two commits later, and `full_queues_depose_no_leader` failed 5 draws of 12, against none under 0.4.0.
-  It stays for reads, and **a range's clock is now asked for only by heartbeats,** as 0.4.0 did for a new connection: 45 to 50, and none of 12. An asker could confirm the clock itself, which was not built.
-  The dead node of that test now costs 59 to 63 s, probably because its heartbeats, and so its support, last right up to its death. So the test has more room than it had.
+  It stays for reads. Asking for a range's clock only by heartbeats (`19e6cad5`) gave 45 to 50, and none of 12. But a dead node then cost 59 to 63 s, probably because its heartbeats, and so its support, lasted right up to its death. That also loosened the test, and hid the kept bug `pause-counts-many-times`.
+  **Now a clock is asked for by heartbeats only of a peer whose last answer took 10 ms:** 46 to 51, against 45 to 52 for a dead node, and none of 12. The test passes in its own draw and one other of six, where 0.4.0 passed three. An asker could confirm the clock itself, which was not built.
 
 ## What it gave
 `drover-lab bench grow --short --hold 20s --before 20s`, in turns with 0.4.0, on a VM of 32 cores that ran nothing else. Each build had its own client and load, with seeds 1 to 3. No request failed, and no answer was wrong.
@@ -60,6 +60,17 @@ The second column has A, B, the scans and the first fixes of right answers, but 
 | Until even, s | 108, 95, 93 | 74, 74, 74 |
 
 So a request costs 0.55 of what it did, which is what 0.3.0 took under a lease. The aim of 0.35 needs cheaper writes. A, B and the scans were timed apart only in the trial above.
+
+A second VM then ran that build in turns with `f6a18d00`, which adds the paced compactions, the new load generator and more fixes. **Neither gains anything that this run can show, and write p99 was far worse on that VM for both.**
+Reads stayed under 5 ms in all but the first run, in which the host withheld 300 s. So the slow writes probably wait for the one disk that ten nodes share. That was not traced.
+
+| | Cheap reads | And paced compactions |
+|---|---|---|
+| CPU for a request, µs | 36.4, 34.9, 33.9 | 35.0, 34.3, 33.6 |
+| Write p50 during the moves, ms | 8.1, 4.3, 4.1 | 4.6, 3.8, 3.7 |
+| Write p99 during the moves, ms | 89, 75, 214 | 215, 142, 94 |
+| The longest stall, ms | 325, 237, 442 | 751, 1,141, 349 |
+| Until even, s | 92, 82, 82 | 87, 73, 73 |
 
 | Counted by `tools/cost`, for one get | Statements | Allocations | Packets |
 |---|---|---|---|

@@ -20,7 +20,7 @@ type herd struct {
 	questions  map[ranges.NodeID][]wire.Confirm // On their way.
 	released   map[int]bool
 	claims     int
-	hails      bool // Of the next claims.
+	sparing    bool // Of the next claims.
 }
 
 func (*herd) Withdrawn(ranges.NodeID) {}
@@ -84,7 +84,7 @@ func (h *herd) claim(b *Basis) {
 			h.t.Errorf("claim %d is released twice", number)
 		}
 		h.released[number] = confirmed
-	}), Claim{Basis: b, Mark: c.Mark(), Hails: h.hails})
+	}), Claim{Basis: b, Mark: c.Mark(), Sparing: h.sparing})
 }
 
 func (h *herd) tick(after time.Duration) (hails bool) {
@@ -203,16 +203,28 @@ func TestPeersThatMayNotKnowQuestionsAreAskedByHeartbeats(t *testing.T) {
 	}
 }
 
-func TestAClaimThatHailsSendsNoQuestion(t *testing.T) {
-	h := newHerd(t, 3)
-	h.hails = true
-	h.claim(h.basis(voter, voter, voter))
-	h.tick(0)
+func TestASparingClaimSendsFewQuestionsIntoAQueue(t *testing.T) {
+	h := newHerd(t, 2)
+	h.sparing = true
+	asks := func(after time.Duration) bool {
+		h.beat(after)
+		h.claim(h.basis(voter, voter))
+		h.tick(0)
+		return len(h.questions[2]) > 0
+	}
+	if !asks(0) {
+		t.Fatal("a prompt peer gets no question")
+	}
+	h.tick(spareAfter)
+	h.answer(2)
+	if asks(0) {
+		t.Fatal("a peer with a queue gets one")
+	}
 	h.beat(2 * time.Millisecond)
 	h.tick(0)
-	h.wantReleased(map[int]bool{0: true})
-	if len(h.questions) > 0 {
-		t.Errorf("asked %v", h.questions)
+	h.wantReleased(map[int]bool{0: true, 1: true})
+	if !asks(spareFor) {
+		t.Error("it never gets another")
 	}
 }
 

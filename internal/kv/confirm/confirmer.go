@@ -22,6 +22,9 @@ const (
 	// and get a question only every HoldFor, since questions would lengthen the queue.
 	hailAfter = 50 * time.Millisecond
 
+	// For a Claim that is Sparing, a peer whose last answer took spareAfter is asked by heartbeats, and gets a question only every spareFor.
+	spareAfter, spareFor = 10 * time.Millisecond, 2 * time.Second
+
 	// HoldFor is how long a Claim waits to be confirmed.
 	HoldFor = 250 * time.Millisecond
 )
@@ -31,8 +34,8 @@ type Claim struct {
 	Basis *Basis
 	Mark  clock.Time
 
-	// Hails has it asked for only by heartbeats. That is for what a write waits for: questions would lengthen its queue.
-	Hails bool
+	// Sparing is for what a write waits for, whose queue questions would lengthen. See spareAfter.
+	Sparing bool
 }
 
 // A Holder waits for some claims.
@@ -199,17 +202,19 @@ func (c *Confirmer) takeArrived(now clock.Time, mayAsk bool) {
 			continue
 		}
 		h.since = now
-		number := c.held.add(h)
+		number, spared := c.held.add(h), false
 		for _, s := range h.Basis.supporters {
 			if s.epoch != 0 {
 				l := c.enlist(s.peer)
 				l.waiting.Push(h.Mark, number)
-				if !h.Hails {
+				if h.Sparing && s.peer.AnswerTook() >= spareAfter && now < l.asked.Add(spareFor) {
+					spared = true
+				} else {
 					l.wanted = max(l.wanted, h.Mark+1)
 				}
 			}
 		}
-		if h.Hails || !mayAsk || !h.Basis.majority(func(s supporter) bool { return s.peer.Answers() && s.peer.AnswerTook() < hailAfter }) {
+		if spared || !mayAsk || !h.Basis.majority(func(s supporter) bool { return s.peer.Answers() && s.peer.AnswerTook() < hailAfter }) {
 			c.hail(number)
 		}
 	}
