@@ -144,6 +144,7 @@ Written by `go run ./tools/journal`.
 - [The other runs, once nodes work in rounds](measurements/after-rounds.md)
 - [What atomicity costs](measurements/atomicity.md)
 - [The baseline](measurements/baseline.md)
+- [Beats on real machines](measurements/beats-on-real-machines.md)
 - [18 TB on 80 nodes, and 1,000 nodes](measurements/beyond.md)
 - [Tests of storage, the cluster and the benchmarks that could fail by chance](measurements/chance-failures-in-storage-and-cluster-tests.md)
 - [Tests of the client, router, transport and Redis port that failed by chance](measurements/chance-failures-of-clients-and-ports.md)
