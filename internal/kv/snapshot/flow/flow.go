@@ -206,7 +206,7 @@ func (c *Control) EndWindow(now time.Time, w pace.Window, served time.Duration) 
 	length := max(now.Sub(c.windowStart), time.Millisecond)
 	w.Load = float64(served-c.served) / float64(length)
 	w.In, w.Out = pace.Rate(c.In.endWindow(length)*ChunkBytes), pace.Rate(c.Out.endWindow(length)*ChunkBytes)
-	c.Starts.endWindow(length)
+	w.Began = c.Starts.endWindow(length)
 	c.controller.Step(w)
 	c.windowStart, c.served = now, served
 	c.commitArrived()

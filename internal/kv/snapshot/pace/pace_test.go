@@ -280,51 +280,90 @@ func TestALinkThatWasFullIsTriedLessAndLessOften(t *testing.T) {
 	}
 }
 
-func TestCoresAddSmallSnapshotsOnlyWhileVotersArePrompt(t *testing.T) {
-	for lateness, want := range map[time.Duration]float64{5 * time.Millisecond: 54, 10 * time.Millisecond: steadySnapshots} {
-		var c Controller
-		for range 100 {
-			c.Step(Window{Load: busy, Cores: 4, Lateness: lateness})
-		}
-		if got := c.Pace().Snapshots; got != want {
-			t.Errorf("%v a second at %v, want %v", got, lateness, want)
+// hurry offers small snapshots without end, and returns how many began in a second, and the delay, on average.
+func hurry(c *Controller, d time.Duration, see func(perS float64) Window) (perS float64, delay time.Duration) {
+	c.Hear(busy)
+	windows := d / Period
+	past := []float64{c.Pace().Snapshots, c.Pace().Snapshots, c.Pace().Snapshots} // Lateness is that old.
+	for range windows {
+		w := see(past[0])
+		w.Load, w.Cores, w.Began = busy, 4, cmp.Or(w.Began, c.Pace().Snapshots)
+		past = append(past[1:], w.Began)
+		c.Step(w)
+		perS, delay = perS+w.Began/float64(windows), delay+w.Lateness/windows
+	}
+	return perS, delay
+}
+
+// costing returns a machine whose delay doubles from so many snapshots a second on, for each as many more.
+func costing(usual time.Duration, free float64) func(float64) Window {
+	return func(perS float64) Window { return Window{Lateness: time.Duration(float64(usual) * max(perS/free, 1))} }
+}
+
+func TestSmallSnapshotsGoAsFastAsClientsCanBear(t *testing.T) {
+	for _, usual := range []time.Duration{8 * time.Millisecond, 20 * time.Millisecond, 60 * time.Millisecond} {
+		for _, free := range []float64{steadySnapshots, 100, 200} {
+			perS, delay := hurry(new(Controller), time.Minute, costing(usual, free))
+			if perS < free || delay > usual*13/10 {
+				t.Errorf("where %v a second cost nothing, %.0f begin, and the delay goes from %v to %v", free, perS, usual, delay)
+			}
 		}
 	}
 }
 
-func TestADiskThatStallsTakesBackWhatCoresAdd(t *testing.T) {
-	for stall, want := range map[time.Duration]float64{5 * time.Millisecond: 54, 40 * time.Millisecond: steadySnapshots} {
-		var c Controller
+// Busy nodes gather their work, and so answer later than they did when the growth began.
+func TestADelayWithAnotherCauseHoldsSmallSnapshotsBackOnlyBriefly(t *testing.T) {
+	var c Controller
+	hurry(&c, 10*time.Second, costing(time.Millisecond, 1000))
+	later := costing(7*time.Millisecond, 1000)
+	hurry(&c, 10*time.Second, later)
+	if perS, _ := hurry(&c, time.Second, later); perS < 3*steadySnapshots {
+		t.Errorf("%.0f snapshots a second", perS)
+	}
+}
+
+func TestAnUnusedPaceDoesNotRise(t *testing.T) {
+	var c Controller
+	hurry(&c, time.Minute, func(float64) Window { return Window{Lateness: time.Millisecond, Began: 40} })
+	if got := c.Pace().Snapshots; got > 80 {
+		t.Errorf("%v a second are allowed, though only 40 have been tried", got)
+	}
+}
+
+func TestADiskThatStallsTakesBackTheHaste(t *testing.T) {
+	for stall, hastens := range map[time.Duration]bool{5 * time.Millisecond: true, 40 * time.Millisecond: false} {
 		var m Meter
-		for range 20 {
+		perS, _ := hurry(new(Controller), time.Minute, func(perS float64) Window {
 			for range 200 {
 				m.Observe(Sync, time.Millisecond)
 			}
-			m.Observe(Sync, stall)
-			c.Step(Window{Load: busy, Cores: 4, Delays: m.Take()})
-		}
-		if got := c.Pace().Snapshots; got != want {
-			t.Errorf("%v a second with stalls of %v, want %v", got, stall, want)
+			if perS > 54 {
+				m.Observe(Sync, stall)
+			}
+			return Window{Lateness: time.Millisecond, Delays: m.Take()}
+		})
+		if hastens != (perS > 60) {
+			t.Errorf("%.0f a second with stalls of %v", perS, stall)
 		}
 	}
 }
 
-func TestAVoterThatIsOftenLateCostsAGrowthAFifthAtMost(t *testing.T) {
+func TestLatenessNeverSlowsAGrowthBelowTheSteadyPace(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	for _, usual := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond, 160 * time.Millisecond} {
-		const windows = 800
+	for _, usual := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond, 160 * time.Millisecond, 5 * time.Second} {
 		var c Controller
 		var lateness time.Duration
-		var sum float64
-		for i := range windows {
+		for i := range 800 {
 			if i%8 == 0 {
 				lateness = time.Duration(rng.ExpFloat64() * float64(usual))
 			}
-			c.Step(Window{Load: busy, Lateness: lateness})
-			sum += c.Pace().Snapshots
+			c.Step(Window{Load: busy, Lateness: lateness, Began: c.Pace().Snapshots})
+			if p := c.Pace(); p.Snapshots < steadySnapshots || p.In < Steady {
+				t.Fatalf("at %v: %+v", lateness, p)
+			}
 		}
-		if mean := sum / windows; mean < steadySnapshots*0.8 {
-			t.Errorf("%.1f snapshots a second at about %v", mean, usual)
-		}
+	}
+	if perS, _ := hurry(new(Controller), time.Minute, costing(time.Second, 1000)); perS > steadySnapshots+0.1 {
+		t.Errorf("%.0f snapshots a second in an overload", perS)
 	}
 }
