@@ -132,6 +132,11 @@ func runsOwnFlags(cmd *cobra.Command, spec *bench.Spec, beside *string) {
 		flags.StringSliceVar(&s.Victims, "victims", s.Victims, "which kinds of node get each fault in turn")
 		flags.DurationVar(&s.Length, "length", s.Length, "how long each fault lasts")
 	}
+	if s := &spec.Stuttering; s.Share > 0 {
+		flags.Float64Var(&s.Share, "share", s.Share, "the part of a core that a node of speed 1 gets")
+		flags.Float64SliceVar(&s.Speeds, "speeds", s.Speeds, "the nodes' speeds, which are dealt in turn")
+		flags.Float64Var(&s.Spell, "spell", s.Spell, "what is left of a node's share for 1 to 3 s in every 15")
+	}
 	if spec.Run == "deep" {
 		flags.DurationVar(&spec.ReadDelay, "read-delay", 0, "add this to every read of a data file, as a slower disk would")
 	}

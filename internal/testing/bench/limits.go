@@ -108,6 +108,8 @@ func (r *Report) Judge() {
 		r.judgeOutages(&l)
 	case "starve":
 		r.judgeStarving(&l)
+	case "stutter":
+		r.judgeStuttering(&l)
 	case "surge":
 		r.judgeSurge(&l)
 	case "idle":

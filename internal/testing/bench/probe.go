@@ -24,6 +24,7 @@ const (
 	metricBudget    = "drover_memory_budget_bytes"
 	metricDials     = "drover_dials_total"
 	metricElections = "drover_elections_total"
+	metricElected   = `drover_replica_events_total{kind="elected"}`
 	metricMessages  = "drover_messages_sent_total"
 	metricSnapshots = "drover_snapshots_sent_total"
 	metricControl   = "drover_control_sent_bytes_total"

@@ -30,9 +30,10 @@ type Spec struct {
 	Mix      bool           // Add a load.Mix.
 	Counter  workload.Rates // Increments and reads of the busy key of hotkey.
 
-	Starving Starving // Only for starve.
-	Clients  int      // Only for crowd.
-	Zones    []string // Only for zones. They are dealt to the nodes in turn.
+	Starving   Starving   // Only for starve.
+	Stuttering Stuttering // Only for stutter.
+	Clients    int        // Only for crowd.
+	Zones      []string   // Only for zones. They are dealt to the nodes in turn.
 
 	Before time.Duration // Steady load before anything changes. Its last minute is "before".
 	Timing
@@ -132,6 +133,13 @@ func Kinds() []Kind {
 	surge.Run, surge.Nodes, surge.NodesEnd, surge.Before = "surge", 5, 9, 30*time.Second
 	surge.Rates = grow.Rates.Times(0.4) // Where the search for the peak starts.
 
+	// Its nodes have so little CPU that six cores are enough.
+	stutter := grow
+	stutter.Run, stutter.Ranges, stutter.Bytes, stutter.Before = "stutter", 900, 500*mb, 30*time.Second
+	stutter.Rates, stutter.Timing = workload.Rates{Writes: 8000, Reads: 30_000}, Timing{EvenTimeout: 3 * time.Minute, Hold: 10 * time.Second}
+	stutter.Stuttering = Stuttering{Share: 0.3, Spell: 0.5, Speeds: []float64{1.1, 0.95, 1.2, 0.75, 1.05, 0.95, 1, 1.15, 0.85, 1}}
+	stutter.Settings = map[string]string{"log-retention": "32MiB", "split-by-load": "false"}
+
 	hotkey := failover
 	hotkey.Run, hotkey.Frontend = "hotkey", FrontendRedis
 	hotkey.Counter = workload.Rates{Writes: 10_000, Reads: 40_000}
@@ -150,6 +158,7 @@ func Kinds() []Kind {
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},
 		{"Starve one node at a time of CPU, disk or network", starve, (*rig).starve},
+		{"Add nodes to a cluster of unequal, stuttering machines that are short of CPU", stutter, (*rig).stutter},
 		{"Offer far more than the peak rate, and add nodes meanwhile", surge, (*rig).surge},
 		{"Add one very busy key, and see whether the others suffer", hotkey, (*rig).hotkey},
 		{"Measure what many ranges cost when nothing happens", idle, (*rig).idle},
