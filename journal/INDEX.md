@@ -44,6 +44,7 @@ Written by `go run ./tools/journal`.
 - [Back to a gate of 14 minutes](decisions/gate-of-14-minutes.md)
 - [A gate of 15 minutes](decisions/gate.md)
 - [Where the tail of a write comes from, and a gap between syncs](decisions/group-commit.md)
+- [Feedback for small moves](decisions/haste.md)
 - [Health is what peers see](decisions/health.md)
 - [How much garbage a node keeps](decisions/heap.md)
 - [Huge pages for Go's heap](decisions/huge-pages.md)

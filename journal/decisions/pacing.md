@@ -127,6 +127,8 @@ Write p99 was 6.1 ms before and 9.0 during: 9 to 16 in the seconds of trying, an
 **`grow`** was even after 67 s, in one run on a VM that other work kept busy. Write p99 was 11.6 ms before and 23.9 during, which misses its limit. What a small snapshot costs its receiver, four syncs among it, has hardly changed.
 
 ## Nodes that are short of CPU
+[Feedback](haste.md) has since replaced the table of this section.
+
 Two runs on [cloud machines of 4 cores](../measurements/quarter.md) asked for opposite things. In one, each old node went on losing 25 replicas a second while it tipped over. In another, which was overloaded from its start, a new node got only 20 MB/s.
 
 **The signal** is the lateness of the worst voter among the ranges that a node is offered for balance. The receiver probes them all anyway, so no message changes. In eleven of the planner's events on such machines, the usual node was 5 to 25 ms late, and mostly under 10.

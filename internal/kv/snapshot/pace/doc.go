@@ -8,5 +8,5 @@
 // the voters of the moving ranges answer about as promptly as before. Lateness never takes it below the steady pace: adding nodes is meant to end that.
 //
 // A Controller is pure. Its caller passes a Window to Step once in each Period. It learns only how far
-// above Steady it may go, so nothing in a node's past can make it crawl. See journal/decisions/pacing.md.
+// above Steady it may go, so nothing in a node's past can make it crawl. See journal/decisions/pacing.md and haste.md.
 package pace
