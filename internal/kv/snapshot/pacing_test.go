@@ -50,7 +50,7 @@ func TestACopyIsNotPacedBelowItsRangesWrites(t *testing.T) {
 }
 
 // Node 3 neither sends nor receives.
-func TestALateVoterSlowsOnlyBalancingAndNotForLongInAnOverload(t *testing.T) {
+func TestOnlyPromptVotersHastenBalancingAndNoneSlowsIt(t *testing.T) {
 	const usual = 10 * time.Second
 	for name, c := range map[string]struct {
 		priority    ranges.Priority
@@ -58,10 +58,11 @@ func TestALateVoterSlowsOnlyBalancingAndNotForLongInAnOverload(t *testing.T) {
 		late, spell time.Duration
 		least, most time.Duration
 	}{
-		"a busy voter":       {ranges.Balance, 3, 80 * time.Millisecond, time.Hour, usual * 9 / 10, usual * 11 / 10},
-		"a late voter":       {ranges.Balance, 3, 200 * time.Millisecond, time.Hour, usual + 4*time.Second, usual + 6*time.Second},
-		"a lasting overload": {ranges.Balance, 3, time.Second, time.Hour, usual + 6*time.Second, usual + 8*time.Second},
-		"a passing one":      {ranges.Balance, 3, time.Second, 4 * time.Second, usual + 2*time.Second, usual + 4*time.Second},
+		"a prompt voter":     {ranges.Balance, 3, time.Millisecond, time.Hour, usual * 4 / 10, usual * 55 / 100},
+		"a busy voter":       {ranges.Balance, 3, 80 * time.Millisecond, time.Hour, usual * 55 / 100, usual * 7 / 10},
+		"a late voter":       {ranges.Balance, 3, 200 * time.Millisecond, time.Hour, usual * 9 / 10, usual * 11 / 10},
+		"a lasting overload": {ranges.Balance, 3, time.Second, time.Hour, usual * 9 / 10, usual * 11 / 10},
+		"a passing one":      {ranges.Balance, 3, time.Second, 4 * time.Second, usual * 9 / 10, usual * 11 / 10},
 		"another node":       {ranges.Balance, 4, time.Second, time.Hour, usual * 9 / 10, usual * 11 / 10},
 		"a drain":            {ranges.Drain, 3, time.Second, time.Hour, usual * 9 / 10, usual * 11 / 10},
 	} {
