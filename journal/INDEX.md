@@ -113,6 +113,7 @@ Written by `go run ./tools/journal`.
 - [A cluster serves only when it is whole](decisions/serving-only-when-whole.md)
 - [A split copies no sessions](decisions/sessions-and-splits.md)
 - [Several whole loops](decisions/several-loops.md)
+- [Shelves in a node](decisions/shelves-in-a-node.md)
 - [Shelves: users' data without compaction](decisions/shelves.md)
 - [Short rounds, with a budget](decisions/short-rounds.md)
 - [Shunning on suspicion](decisions/shunning-on-suspicion.md)

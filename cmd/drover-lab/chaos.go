@@ -80,6 +80,7 @@ A run that fails leaves its history, its logs and pictures in a directory.
 	f.StringSliceVar(&opts.Faults, "faults", nil, "inject only the faults with these `names`")
 	f.StringVar(&opts.Dir, "dir", "", "the `directory` to work under (default: the temporary one)")
 	f.StringVar(&upgradeFrom, "upgrade-from", "", "begin at this `version`, built from git history, or with the drover-lab at this path")
+	f.StringVar(&opts.Layout, "layout", "", "the nodes' `layout`: pebble, shelves, or mixed, in which some also convert")
 	f.BoolVar(&opts.Keep, "keep", false, "leave the history and the logs even if the run passes")
 	f.StringVar(&recheck, "recheck", "", "judge the history that a run left in this `directory`")
 	f.DurationVar(&timeout, "timeout", chaos.CheckTimeout, "with --recheck, how long to try each key")

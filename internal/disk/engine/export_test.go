@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine/interval"
 	"github.com/drover-kv/drover/internal/disk/engine/keyindex"
 )
 
@@ -41,7 +42,7 @@ func (db *DB) AwaitIdle() {
 			time.Sleep(200 * time.Microsecond)
 			m := db.pebble.Metrics()
 			if m.Compact.NumInProgress+m.Flush.NumInProgress+m.Table.PendingStatsCollectionCount > 0 || !m.Table.InitialStatsCollectionComplete ||
-				db.rewriting.Load() || db.loadingTableStats() || db.advancingDurable() || db.copying() {
+				db.rewriting.Load() || db.loadingTableStats() || db.advancingDurable() || db.copying() || db.shelving() {
 				idle = -1
 			}
 		}
@@ -56,6 +57,18 @@ func (db *DB) advancingDurable() bool {
 	}
 	db.durableMu.Unlock()
 	return false
+}
+
+// shelving reports whether shelves have a fold, a deletion or a checkpoint to make.
+func (db *DB) shelving() bool {
+	s := db.shelves
+	if s == nil {
+		return false
+	} else if s.store.Busy() || len(s.checkpointDue) > 0 || !s.saving.TryLock() {
+		return true
+	}
+	s.saving.Unlock()
+	return s.store.Stats().RetiredBytes > 0
 }
 
 // copying reports whether the copies of the journal's tables are behind.
@@ -151,3 +164,10 @@ func (db *DB) EnlargeKeyIndex() { db.keys = keyindex.New(1 << 30) }
 
 // SpareYoungFiles makes a file of values young for an hour, until ShortenWaits.
 func SpareYoungFiles() { blobRewriteAge = time.Hour }
+
+// PebbleHasNoData reports whether all that it has is records.
+func (db *DB) PebbleHasNoData() bool {
+	none := true
+	err := frozenData{db}.Scan(ranges.Span(interval.All), false, func(_, _ []byte) bool { none = false; return false })
+	return none && err == nil
+}

@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
 )
 
@@ -44,8 +46,18 @@ func (db *DB) FlushNow() error {
 	})
 }
 
-// CompactNow moves everything to the lowest level.
+// CompactNow moves everything to the lowest level, and folds all shelves.
 func (db *DB) CompactNow() error {
+	if s := db.shelves; s != nil {
+		if err := s.insist(func() error { return s.store.Rewrite(ranges.Span{}) }); err != nil {
+			s.troubled(err)
+			return cmp.Or(db.Err(), err)
+		}
+		if err := cmp.Or(db.FlushNow(), s.insist(s.store.Sweep)); err != nil {
+			s.troubled(err)
+			return err
+		}
+	}
 	return db.unlessWedged(func() error { return db.pebble.Compact(context.Background(), []byte{0}, []byte{0xff}, false) })
 }
 
@@ -87,7 +99,6 @@ func FoldJournal(dir string, opts Options) error {
 	if err := db.open(options); err != nil {
 		return err
 	}
-	db.committer.batch, db.committer.batches = db.pebble.NewBatch(), db.base
 	db.fold()
 	err := db.pebble.Flush()
 	db.workers.Go(db.commitLayers) // Close waits for it.
@@ -109,3 +120,6 @@ func editClosed(dir string, opts Options, withBounds bool, edit func(*pebble.DB)
 	}
 	return errors.Join(edit(p), p.Close())
 }
+
+// SetUsualLayout gives every new directory that layout, unless its Options ask for shelves.
+func SetUsualLayout(l Layout) { usualLayout = l }

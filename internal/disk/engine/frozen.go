@@ -22,7 +22,7 @@ type Frozen interface {
 type frozen struct{ all *view }
 
 // Freeze implements Engine. A view that is cached from the start would have the latest writes only of its own span.
-func (db *DB) Freeze() Frozen { return frozen{db.newView(0, ranges.Span{}, false)} }
+func (db *DB) Freeze() Frozen { return frozen{db.newView(0, ranges.Span{}, false, true)} }
 
 func (f frozen) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
 	if err := f.all.db.await(f.all.taken); err != nil {
@@ -48,23 +48,27 @@ func (f frozen) Records(home Home, prefix []byte) (records []Record, err error) 
 	values := map[string][]byte{}
 	first := appendRecordKey(nil, home, prefix)
 	err = f.withPrefix(first, func(key, value []byte) { values[string(key[homeBytes:])] = bytes.Clone(value) })
-	if err == nil {
-		err = f.withPrefix(pagePrefix, func(_, page []byte) {
-			for r := codec.NewReader(page); r.More(); {
-				switch op := readChange(r); {
-				case op.Home != home:
-				case op.Kind == Drop:
-					clear(values)
-				case op.Kind == DeleteRecord:
-					delete(values, string(op.Key))
-				case bytes.HasPrefix(op.Key, prefix):
-					values[string(op.Key)] = bytes.Clone(op.Value)
-				}
+	apply := func(_, page []byte) {
+		for r := codec.NewReader(page); r.More(); {
+			switch op := readChange(r); {
+			case op.Home != home:
+			case op.Kind == Drop:
+				clear(values)
+			case op.Kind == DeleteRecord:
+				delete(values, string(op.Key))
+			case bytes.HasPrefix(op.Key, prefix):
+				values[string(op.Key)] = bytes.Clone(op.Value)
 			}
-		})
+		}
+	}
+	if err == nil {
+		err = f.withPrefix(pagePrefix, apply)
 	}
 	if err != nil {
 		return nil, db.noteDamage(err)
+	}
+	for _, changes := range f.all.unsaved {
+		apply(nil, changes)
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		records = append(records, Record{[]byte(name), values[name]})

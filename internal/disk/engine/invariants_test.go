@@ -15,6 +15,10 @@ import (
 func (db *DB) CheckInvariants() error {
 	var err error
 	done := make(chan struct{})
+	if s := db.shelves; s != nil { // Pebble has the marker only of the last checkpoint.
+		stopped := s.whenSaved(func() { err = errors.Join(db.checkQueue(), db.checkJournal(), db.checkMirror()) })
+		return cmp.Or(stopped, err)
+	}
 	db.queue.then(func() {
 		err = errors.Join(db.checkQueue(), db.checkJournal(), db.checkMirror())
 		close(done)

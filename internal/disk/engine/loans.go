@@ -28,6 +28,9 @@ func (o Options) heapLoanBytes() int64 { return o.RowCacheBytes / rowcache.Strip
 
 // LendToHeap has the row cache give up about so many bytes soon, in place of any earlier such loan. See Options.OnHeapLoan.
 func (db *DB) LendToHeap(bytes int64) {
+	if db.shelves != nil {
+		bytes += db.shelves.borrowedBytes()
+	}
 	stripes := min(bytes/max(db.opts.heapLoanBytes(), 1), rowcache.Stripes)
 	if db.loans.heapWants.Swap(stripes) != stripes {
 		db.reclaimer.due.Raise()

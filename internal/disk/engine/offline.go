@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
 	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
 	"github.com/drover-kv/drover/internal/disk/engine/interval"
+	"github.com/drover-kv/drover/internal/disk/shelf"
 )
 
 // This file, and ReadMirror, are all that package salvage knows of the engine's formats.
@@ -213,4 +217,38 @@ func KeysAround(fault blockcheck.Fault) interval.Interval {
 		hole.End = string(padded(fault.Highest)) + "\x00"
 	}
 	return hole
+}
+
+// IsDataKey reports whether one of Pebble's keys is a user's.
+func IsDataKey(key []byte) bool {
+	return len(key) >= prefixBytes && section(key[prefixBytes-1]) == dataSection
+}
+
+// ReadDescription returns that of the shelves, or nothing in Pebble's layout. It reads through scan.
+func ReadDescription(scan func(interval.Interval, func(key, value []byte) error) error) (map[string][]byte, error) {
+	description := map[string][]byte{}
+	return description, scan(interval.Of(descriptionPrefix, spacesKey), func(key, value []byte) error {
+		description[string(bytes.TrimPrefix(key, descriptionPrefix))] = bytes.Clone(value)
+		return nil
+	})
+}
+
+// PutDescription adds changes of the description to b.
+func PutDescription(b *pebble.Batch, changes []shelf.Write) {
+	for _, w := range changes {
+		if key := slices.Concat(descriptionPrefix, w.Key); w.Delete {
+			_ = b.Delete(key, nil)
+		} else {
+			_ = b.Set(key, w.Value, nil)
+		}
+	}
+}
+
+// CheckNoShelves fails if a directory that has no description has files of shelves. Its replicas would seem to be empty.
+func CheckNoShelves(fs vfs.FS, dir string) error {
+	names, err := dbfiles.RetryRead(func() ([]string, error) { return fs.List(dir) })
+	if slices.ContainsFunc(names, shelf.IsFile) {
+		return fmt.Errorf("%w: %s has shelves, but no description of them", shelf.ErrDamaged, dir)
+	}
+	return err
 }

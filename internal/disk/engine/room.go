@@ -15,7 +15,12 @@ import (
 
 // UnwrittenBytes returns about how much of the disk the accepted batches have yet
 // to take. With large memtables that can be more than a small disk's whole reserve.
-func (db *DB) UnwrittenBytes() int64 { return db.Backlog() + db.committer.unflushed.bytes() }
+func (db *DB) UnwrittenBytes() int64 {
+	if db.shelves != nil {
+		return db.Backlog() + db.shelves.store.Stats().BufferBytes
+	}
+	return db.Backlog() + db.committer.unflushed.bytes()
+}
 
 // checkRoom refuses a new table or blob file on a disk that is down to a quarter of its
 // reserve. That much is left to the Raft log: a node whose log cannot be written must

@@ -88,7 +88,7 @@ func (t *stagedTables) end(reason error) error {
 		t.db.shared.close(t)
 		t.err = cmp.Or(t.finish(), reason)
 		if t.err == nil {
-			t.err = t.db.ingest(t.paths)
+			t.err = t.db.ingest(&ingestion{paths: t.paths})
 		}
 		if t.err == nil {
 			return // Pebble has removed the files.

@@ -44,16 +44,19 @@ type valueReader struct {
 
 func (db *DB) newValueReader() valueReader { return valueReader{db, db.values.rewrites.Load()} }
 
-// value returns the value at which it stands, and may use buf for that. Pebble fetches whatever
+// value returns p's value, and may use buf for that. Pebble fetches whatever
 // cannot be had more cheaply, and so it also judges any damage.
-func (r valueReader) value(it *pebble.Iterator, buf *[]byte) ([]byte, error) {
-	if value, fetched := r.appendFrom(placeOf(it), (*buf)[:0]); fetched {
+func (r valueReader) value(p pair, buf *[]byte) ([]byte, error) {
+	if p.it == nil {
+		return p.value, nil
+	}
+	if value, fetched := r.appendFrom(placeOf(p.it), (*buf)[:0]); fetched {
 		*buf = value
 		return value, nil
 	} else if err := r.db.Err(); err != nil {
 		return nil, err
 	}
-	return it.ValueAndErr()
+	return p.it.ValueAndErr()
 }
 
 // appendFrom appends the value at a place to buf, if it can.

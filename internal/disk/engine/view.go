@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
+	"github.com/drover-kv/drover/internal/disk/shelf"
 )
 
 // A view is a Pebble snapshot that the committer takes between two layers, and what the second had of the span by then.
@@ -16,19 +17,24 @@ type view struct {
 	space    Space
 	span     ranges.Span
 	taken    chan struct{}
-	snapshot *pebble.Snapshot
+	snapshot *pebble.Snapshot // On shelves only a Frozen has one, for its records.
+	shelved  *shelf.View
+	unsaved  [2][]byte        // On shelves, the changes of records that the snapshot may lack.
 	recent   []Op             // The last write of each key that the snapshot lacks, in order.
 	cached   bool             // The view may take values from the row cache.
 	asOf     rowcache.Version // Such a value must be no later than this layer.
 }
 
 // View implements Engine.
-func (db *DB) View(space Space, span ranges.Span) View { return db.newView(space, span, false) }
+func (db *DB) View(space Space, span ranges.Span) View { return db.newView(space, span, false, false) }
 
 // CachedView implements Engine.
-func (db *DB) CachedView(space Space, span ranges.Span) View { return db.newView(space, span, true) }
+func (db *DB) CachedView(space Space, span ranges.Span) View {
+	return db.newView(space, span, true, false)
+}
 
-func (db *DB) newView(space Space, span ranges.Span, cached bool) *view {
+// newView is for all spaces, and their records, if whole is set.
+func (db *DB) newView(space Space, span ranges.Span, cached, whole bool) *view {
 	v := &view{db: db, space: space, span: span, cached: cached, taken: make(chan struct{})}
 	q := &db.queue
 	q.mu.Lock()
@@ -39,7 +45,12 @@ func (db *DB) newView(space Space, span ranges.Span, cached bool) *view {
 	}
 	l, newest := q.active, q.active.newest.Load()
 	q.beforeActive(func() {
-		v.snapshot, v.asOf = db.pebble.NewSnapshot(), l.number-1
+		v.asOf = l.number - 1
+		if db.shelves != nil {
+			db.shelves.take(v, whole)
+		} else {
+			v.snapshot = db.pebble.NewSnapshot()
+		}
 		for _, n := range l.sortedSince(&run{}, newest, func(n *node) bool { return n.within(space, span) }) {
 			op := Op{Kind: PutData, Key: bytes.Clone(n.key.Bytes), Value: bytes.Clone(n.value)} // The view may long outlast the layer.
 			if !n.found {
@@ -62,9 +73,6 @@ func (v *view) Scan(visit func(key, value []byte) bool) error {
 	if err := v.db.await(v.taken); err != nil {
 		return err
 	}
-	w := windows.Get().(*window)
-	defer windows.Put(w)
-	w.files = map[uint64]*valueFile{}
 	recent := v.recent
 	// catchUp visits the recent writes up to key, or else all.
 	catchUp := func(key []byte, all bool) (replaced, more bool) {
@@ -73,20 +81,39 @@ func (v *view) Scan(visit func(key, value []byte) bool) error {
 		}
 		return replaced, more
 	}
+	more := true
+	err := v.scanStored(func(key, value []byte) bool {
+		var replaced bool
+		replaced, more = catchUp(key, false)
+		more = more && (replaced || visit(key, value))
+		return more
+	})
+	if err == nil && more {
+		catchUp(nil, true)
+	}
+	return v.db.noteDamage(err)
+}
+
+// scanStored is Scan without the recent writes.
+func (v *view) scanStored(visit func(key, value []byte) bool) error {
+	if v.shelved != nil {
+		return v.shelved.Stream(shelvedSpan(v.space, v.span), func(key, value []byte) bool { return visit(key[prefixBytes:], value) })
+	}
+	w := windows.Get().(*window)
+	defer windows.Put(w)
+	w.files = map[uint64]*valueFile{}
 	for lower, upper := dataBounds(v.space, v.span); lower != nil; {
 		next, err := v.load(w, &pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		if err != nil {
-			return v.db.noteDamage(err)
+			return err
 		}
 		for _, p := range w.pairs {
-			key := w.bytes[p.key:p.value]
-			if replaced, more := catchUp(key, false); !more || (!replaced && !visit(key, w.bytes[p.value:p.end])) {
+			if !visit(w.bytes[p.key:p.value], w.bytes[p.value:p.end]) {
 				return nil
 			}
 		}
 		lower = next
 	}
-	catchUp(nil, true)
 	return nil
 }
 
@@ -97,8 +124,14 @@ func (v *view) Close() error {
 }
 
 func (v *view) release() {
-	if _, open := v.db.views[v]; open {
-		delete(v.db.views, v)
+	if _, open := v.db.views[v]; !open {
+		return
+	}
+	delete(v.db.views, v)
+	if v.snapshot != nil {
 		_ = v.snapshot.Close() // It always returns nil.
+	}
+	if v.shelved != nil {
+		v.shelved.Close()
 	}
 }

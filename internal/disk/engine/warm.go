@@ -4,8 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/keyindex"
@@ -119,7 +117,7 @@ func (db *DB) listSpan(w *warming) {
 	db.paced(w, leastListedPages, func(rest ranges.Span) (string, bool) {
 		if w.done == nil {
 			return db.coolStart(w.space, rest)
-		} else if !db.warmer.wants(w) || db.keys.Full() && !db.mayWarm() {
+		} else if !db.warmer.wants(w) || db.keys.Full() && !db.mayWarm() || db.shelves != nil { // There, keys cost as much as rows.
 			return "", false
 		}
 		return db.warmStart(w.space, rest, false)
@@ -184,14 +182,14 @@ func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, 
 	if listed != nil && (!rows || values.fillListed(o, listed, first, buf)) {
 		return first.End, first.End != span.End
 	}
-	next, err := db.listPage(o, space, first, func(it *pebble.Iterator) (bool, error) {
-		if lazy := it.LazyValue(); lazy.Len() > SmallValueBytes {
+	next, err := db.listPage(o, space, first, forward, func(p pair) (bool, error) {
+		if p.length() > SmallValueBytes {
 			largeInARow++
 			return largeInARow < shortScanKeys, nil
 		}
 		largeInARow = 0
-		if key := rowKey(it.Key()); rows && !db.rows.Keep(key) && o.find(key) == nil {
-			value, err := values.value(it, buf)
+		if key := rowKey(p.key); rows && !db.rows.Keep(key) && o.find(key) == nil {
+			value, err := values.value(p, buf)
 			if err != nil {
 				return false, err
 			}

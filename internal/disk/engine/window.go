@@ -133,7 +133,7 @@ func (v *view) gather(w *window, it *pebble.Iterator) (p windowPair, complete bo
 		value, err = it.ValueAndErr()
 		complete = true
 	case v.cached:
-		value, complete = v.db.storedRow(it, v.asOf, new(room))
+		value, complete = v.db.storedRow(it.Key(), v.asOf, new(room))
 	}
 	if complete {
 		copy(room, value)

@@ -33,7 +33,12 @@ func OpenArchive(dir string, opts engine.Options) (*Archive, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &Archive{original: o, inspected: map[string]bool{}}, nil
+	a := &Archive{original: o, inspected: map[string]bool{}}
+	if err := a.learning(a.openShelves); err != nil {
+		a.close()
+		return nil, err
+	}
+	return a, nil
 }
 
 // Close releases the files.
@@ -101,7 +106,10 @@ func (a *Archive) Unreadable(space engine.Space, span ranges.Span) (ranges.Spans
 				return err
 			}
 		}
-		return nil
+		if a.shelved != nil {
+			bad, err = a.appendUnshelvable(bad, whole)
+		}
+		return err
 	})
 	spans := make([]ranges.Span, len(bad))
 	for i, keys := range bad {
@@ -165,8 +173,19 @@ var errScanEnded = errors.New("the visitor has ended the scan")
 
 // Scan is engine.Engine's. If it fails, nothing that it has visited can be trusted.
 func (a *Archive) Scan(space engine.Space, span ranges.Span, visit func(key, value []byte) bool) error {
-	err := a.scan(engine.DataKeys(space, span), nil, func(key, value []byte) error {
-		if !visit(engine.UserKey(key), value) {
+	keys, visitStored := ranges.Span(engine.DataKeys(space, span)), func(key, value []byte) bool { return visit(engine.UserKey(key), value) }
+	if a.shelved == nil {
+		return a.scanUntil(keys, visitStored)
+	}
+	view := a.shelved.store.View(keys)
+	defer view.Close()
+	return asDamage(view.Scan(keys, visitStored))
+}
+
+// scanUntil visits Pebble's pairs until visit returns false.
+func (o *original) scanUntil(keys ranges.Span, visit func(key, value []byte) bool) error {
+	err := o.scan(interval.Interval(keys), nil, func(key, value []byte) error {
+		if !visit(key, value) {
 			return errScanEnded
 		}
 		return nil

@@ -10,6 +10,7 @@
 //	original.go  the reading of the damaged DB
 //	walk.go      the walk over its keys, up to the edge of a bad block
 //	draft.go     the making of the new one
+//	shelves.go   what all of those do for data that is on shelves
 //	unfinished.go what a full disk puts off
 //	archive.go   the reading of kept files
 package salvage

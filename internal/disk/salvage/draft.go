@@ -86,6 +86,9 @@ func (s *salvager) draft(o *original, replicas []readableReplica) (string, error
 		}
 		var kept []interval.Interval
 		for _, r := range replicas {
+			if o.shelved.lacks(r.data) {
+				continue
+			}
 			if err := d.restore(o, p, r); err == nil {
 				kept = append(kept, r.data, r.records)
 			} else if !o.explains(err) || d.db.Err() != nil {
@@ -97,9 +100,12 @@ func (s *salvager) draft(o *original, replicas []readableReplica) (string, error
 		if err := d.clear(interval.Complement(kept)); err != nil {
 			return err
 		}
+		if err := d.reshelve(o, kept); err != nil {
+			return err
+		}
 		unwanted := func(f dbfiles.File) bool { return f.Virtual || (shared != nil && s.faults[f.Name] != nil) }
 		if s.cramped && shared != nil {
-			return s.leave(d, unwanted, len(p.cuts) > 0 || s.finding.Kept < len(replicas))
+			return s.leave(d, unwanted, len(p.cuts) > 0 || s.finding.Kept < len(replicas) || o.shelved != nil && len(o.shelved.lost)+len(o.shelved.doubtful) > 0)
 		}
 		return d.evict(unwanted)
 	})

@@ -30,6 +30,8 @@ type original struct {
 	files   []dbfiles.File
 	missing map[string]bool
 
+	shelved *shelved // Nil until openShelves, and in Pebble's layout.
+
 	lastReport atomic.Pointer[error]
 }
 
@@ -111,7 +113,12 @@ func (o *original) withoutMissingFiles(present []string) (*original, error) {
 }
 
 // close ignores errors, which are about files that could not be read.
-func (o *original) close() { _ = o.db.Close() }
+func (o *original) close() {
+	if o.shelved != nil {
+		o.shelved.store.Close()
+	}
+	_ = o.db.Close()
+}
 
 // checked runs read, and fails if anything was reported meanwhile. Pebble takes some
 // failed reads for the end of the data.

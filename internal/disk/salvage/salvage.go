@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
 	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
+	"github.com/drover-kv/drover/internal/disk/shelf"
 )
 
 // The directories of a salvage lie beside the DB's own, and take its name with a suffix.
@@ -211,6 +212,12 @@ func (s *salvager) attempt() (string, error) {
 	if err := s.findFaults(o); err != nil {
 		return "", err
 	}
+	if err := o.checkShelves(); errors.Is(err, ErrAllLost) {
+		s.faults["description"] = []blockcheck.Fault{{Err: err}}
+		return s.draftNothing(err)
+	} else if err != nil {
+		return "", err
+	}
 	if len(s.faults) == 0 && s.scope == badBlocks && !s.finishes() && (len(s.restored) > 0 || !s.distrust(o)) {
 		s.finding.Restored, s.finding.FalseAlarm = len(s.restored) > 0, len(s.restored) == 0
 		return "", nil
@@ -227,7 +234,7 @@ func (s *salvager) attempt() (string, error) {
 // findFaults checks the file that the note names, or if that is not enough, all of them.
 func (s *salvager) findFaults(o *original) error {
 	named := slices.IndexFunc(o.files, func(f dbfiles.File) bool { return f.Name == s.finding.File })
-	s.checkAll = s.checkAll || (named < 0 && !s.finishes() && !dbfiles.IsManifest(s.fs, s.finding.File)) // Opening has checked the manifest.
+	s.checkAll = s.checkAll || (named < 0 && !shelf.IsFile(s.finding.File) && !s.finishes() && !dbfiles.IsManifest(s.fs, s.finding.File)) // Opening has checked the manifest.
 	for i, f := range o.files {
 		if !s.checkAll && i != named && !o.missing[f.Name] && !s.unfinished.Has(f) {
 			continue
@@ -253,7 +260,7 @@ func (s *salvager) distrust(o *original) bool {
 	switch {
 	case !slices.ContainsFunc(s.earlier, repeats):
 		return false
-	case slices.ContainsFunc(o.files, func(f dbfiles.File) bool { return f.Name == name }):
+	case slices.ContainsFunc(o.files, func(f dbfiles.File) bool { return f.Name == name }), o.shelved.distrust(name):
 		s.faults[name] = []blockcheck.Fault{}
 	case !dbfiles.IsManifest(s.fs, name): // Any draft has a new manifest.
 		s.scope = wholeStore

@@ -519,7 +519,7 @@ func TestSalvageOfRandomDamage(t *testing.T) {
 }
 
 func harm(s *Site, rng *rand.Rand) {
-	files := append(s.Files(".sst"), s.Files(".blob")...)
+	files := slices.Concat(s.Files(".sst"), s.Files(".blob"), s.Files(".tray"), s.Files(".base"))
 	if len(files) == 0 {
 		return
 	}

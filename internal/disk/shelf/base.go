@@ -1,6 +1,8 @@
 package shelf
 
 import (
+	"cmp"
+
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/shelf/resident"
@@ -48,8 +50,9 @@ func blockInfoOf(b []byte) (i blockInfo) {
 // A baseReader reads one shelf's base. It keeps its buffers from one use to the next.
 type baseReader struct {
 	*base
-	shelf ranges.Span
-	run   *sorted.Run // The index.
+	file, standIn *file // The second is read in place of the base's own, if it is set.
+	shelf         ranges.Span
+	run           *sorted.Run // The index.
 
 	entry, pair sorted.Cursor
 	block       sorted.Run
@@ -60,7 +63,7 @@ type baseReader struct {
 
 // start loads the index, if need be.
 func (r *baseReader) start(s *Store, b *base, shelf ranges.Span) (err error) {
-	r.base, r.shelf, r.extent = b, shelf, nil
+	r.base, r.file, r.shelf, r.extent = b, cmp.Or(r.standIn, b.file), shelf, nil
 	r.run, err = s.runs.Get(&b.loaded, func() (*sorted.Run, error) {
 		content, err := b.index.read(b.file, b.origin)
 		if err != nil {

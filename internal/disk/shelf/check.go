@@ -1,7 +1,11 @@
 package shelf
 
 import (
+	"cmp"
 	"errors"
+	"io"
+	"slices"
+	"strings"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/shelf/sorted"
@@ -24,21 +28,100 @@ func (v *View) Check(span ranges.Span, pause func(bytes int64) error, report fun
 	defer done()
 	return v.eachPart(span, false, func(p part, span ranges.Span) (bool, error) {
 		// Each half is read by itself, since either may hide the other.
-		later := *p.contents
-		later.base = nil
-		for _, t := range p.tiers {
-			// A list that is lost ends the chain. If the tier is not in memory, the scan below reports that.
-			err := later.eachList(t, func(tray *file, at twins, _ *sorted.Run) { checkTwins(at, tray, 0, p.span, true, report) })
-			if failed, ok := errors.AsType[*ReadError](err); ok && t.loaded.Peek() != nil {
-				report(Finding{&ReadError{p.span, failed.Path, failed.Err}, true})
-			}
-		}
-		if err := sc.checkAll(part{span: p.span, contents: &later}, span, report); err != nil || p.base == nil || p.base.frozen() {
+		if err := sc.checkLater(p, span, nil, report); err != nil || p.base == nil || p.base.frozen() {
 			return true, err
 		}
-		checkTwins(p.base.index, p.base.file, p.base.origin, p.span, p.base.loaded.Peek() != nil, report)
-		return true, sc.checkAll(part{span: p.span, contents: &contents{base: p.base}}, span, report)
+		return true, sc.checkBase(p, span, p.base.file, report)
 	})
+}
+
+// A File is a tray or a file of bases that some shelf uses.
+type File struct {
+	Name   string
+	Number uint64
+	Size   int64
+}
+
+// IsFile reports whether name is that of a tray, or of a file of bases.
+func IsFile(name string) bool {
+	return IsTray(name) || strings.HasSuffix(name, "."+suffixes[baseFile])
+}
+
+// IsTray reports whether name is that of a tray.
+func IsTray(name string) bool { return strings.HasSuffix(name, "."+suffixes[trayFile]) }
+
+// Files returns them in the order of their numbers.
+func (s *Store) Files() (files []File) {
+	s.writing.Lock()
+	for _, f := range s.files {
+		if f.kind != frozenFile && len(f.users) > 0 {
+			files = append(files, File{f.name(), f.number, f.size.Load()})
+		}
+	}
+	s.writing.Unlock()
+	slices.SortFunc(files, func(a, b File) int { return cmp.Compare(a.Number, b.Number) })
+	return files
+}
+
+// Users returns the spans of the shelves that use a file, in order.
+func (s *Store) Users(number uint64) (spans []ranges.Span) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if f := s.files[number]; f != nil {
+		for _, h := range inOrder(f.users) {
+			spans = append(spans, h.span)
+		}
+	}
+	return spans
+}
+
+// CheckFile is Check for what span has in one file. It reads that file through in, which may so pass by every cache.
+func (v *View) CheckFile(span ranges.Span, number uint64, in io.ReaderAt, report func(Finding)) error {
+	if v.s == nil {
+		return ErrClosed
+	}
+	sc, done := v.s.newScanner(manner{bulk: true})
+	defer done()
+	standIn := func(f *file) *file {
+		other := &file{dir: f.dir, number: f.number, kind: f.kind, via: in}
+		other.size.Store(f.size.Load())
+		return other
+	}
+	return v.eachPart(span, false, func(p part, span ranges.Span) (bool, error) {
+		if tray := p.tray(number); tray != nil {
+			return true, sc.checkLater(p, span, standIn(tray), report)
+		} else if p.base != nil && p.base.file.number == number {
+			return true, sc.checkBase(p, span, standIn(p.base.file), report)
+		}
+		return true, nil
+	})
+}
+
+// checkLater reads p's lists, and its values in trays. If standIn is set, those are only the values in the tray that it stands for.
+func (sc *scanner) checkLater(p part, span ranges.Span, standIn *file, report func(Finding)) error {
+	later := *p.contents
+	later.base = nil
+	if standIn != nil {
+		later.trays = append([]*file{standIn}, later.trays...)
+	}
+	for _, t := range p.tiers {
+		// A list that is lost ends the chain. If the tier is not in memory, the scan below reports that.
+		err := later.eachList(t, func(tray *file, at twins, _ *sorted.Run) { checkTwins(at, tray, 0, p.span, true, report) })
+		if failed, ok := errors.AsType[*ReadError](err); ok && t.loaded.Peek() != nil {
+			report(Finding{&ReadError{p.span, failed.Path, failed.Err}, true})
+		}
+	}
+	if runs, err := sc.s.loadLater(p.contents, p.span, nil); err == nil && standIn != nil {
+		later.tiers, later.runs = nil, []run{inTray(new(runBuilder).merge(span, runs...).Run, standIn)}
+	}
+	return sc.checkAll(part{span: p.span, contents: &later}, span, report)
+}
+
+// checkBase reads p's base from f.
+func (sc *scanner) checkBase(p part, span ranges.Span, f *file, report func(Finding)) error {
+	checkTwins(p.base.index, f, p.base.origin, p.span, p.base.loaded.Peek() != nil, report)
+	sc.base.standIn = f
+	return sc.checkAll(part{span: p.span, contents: &contents{base: p.base}}, span, report)
 }
 
 // checkTwins reports the copies that cannot be read, as long as the record is still to be had.

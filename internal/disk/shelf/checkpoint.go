@@ -124,6 +124,9 @@ func (cp *Checkpoint) willSync(f *file) {
 	f.pin()
 	cp.unsynced = append(cp.unsynced, f)
 	if f.filling {
+		if size := f.size.Load(); f.kind == baseFile {
+			cp.s.sums.baseFileBytes += toPage(size) - size
+		}
 		f.size.Store(toPage(f.size.Load())) // A later write that tears must not share a page with what is durable.
 	}
 }

@@ -28,8 +28,8 @@ type chores struct {
 	// After a search for small neighbours has found none, there is no other until there are more shelves than this.
 	searchedAt int
 
-	spillFailed    bool
-	folds, carries int64
+	spillFailed, thrifty bool
+	folds, carries       int64
 }
 
 func (s *Store) excessBytes(h *shelf) int64 {
@@ -42,7 +42,10 @@ func (s *Store) excessBytes(h *shelf) int64 {
 // hollow reports whether so much of h may be deleted that it should be folded for that alone.
 func (s *Store) hollow(h *shelf) bool {
 	base, later := h.contents.baseSize, h.contents.later()
-	freed := min(later.deletes, base.Pairs) * (base.Bytes / max(base.Pairs, 1))
+	freed := h.contents.deletedBytes()
+	if s.chores.thrifty && freed > base.Bytes/thriftyShare {
+		return true
+	}
 	return 4*later.deletes > base.Pairs+later.keys-later.deletes && (later.deletes >= slowDeletes || freed >= s.opts.smallBaseBytes())
 }
 
@@ -103,6 +106,24 @@ func (s *Store) Renew(span ranges.Span) error {
 	})
 }
 
+// Rewrite is Renew for a store that does not Run. It makes those folds, and no other.
+func (s *Store) Rewrite(span ranges.Span) error {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	for more := !isEmpty(span); more; {
+		var f *fold
+		if err := s.change(func() error { f = s.beginFold([]*shelf{s.shelfOf(span.Start)}); return nil }); err != nil {
+			return err
+		}
+		f.pause = func(int64) error { return nil }
+		if err := f.run(); err != nil {
+			return err
+		}
+		more, span.Start = endsBefore(f.span, span), f.span.End
+	}
+	return nil
+}
+
 // Tidy makes the fold that is most needed, and reports whether there was one. Between its reads and writes it tells pause
 // their size, which may wait, or end it with an error. If it fails, the data is as it was. Run calls it.
 func (s *Store) Tidy(pause func(bytes int64) error) (worked bool, err error) {
@@ -130,14 +151,17 @@ func (s *Store) nextFold() *fold {
 			return f
 		}
 	}
-	_, due, anyDue := s.chores.due.Min()
-	if !anyDue || stats.trayPressure > max(1, stats.growthPressure) {
+	due, mayGrow := s.nextDue(), s.mayGrow(stats)
+	if mayGrow && (due == nil || !s.chores.thrifty && stats.trayPressure > max(1, stats.growthPressure)) {
 		if f := s.nextClearing(); f != nil {
 			return f
 		}
 	}
-	if anyDue {
+	if due != nil {
 		return s.beginFold(s.withSmallNeighbours(due))
+	}
+	if !mayGrow {
+		return nil
 	}
 	if s.tooManyShelves() {
 		if h := s.amongMostSmall(); h != nil {
@@ -154,7 +178,7 @@ func (s *Store) nextFold() *fold {
 // hasChores must be false once nextFold has found none, or Run would spin. The tests' audit checks that.
 func (s *Store) hasChores(stats *Stats) bool {
 	c := &s.chores
-	return c.clearing != nil || stats.trayPressure >= clearingFrom || s.tooManyTrays() || s.tooManyShelves() || c.due.Len()+c.frozen.Len() > 0
+	return c.due.Len() > 0 || s.mayGrow(stats) && (c.clearing != nil || s.wantsClearing(stats) || s.tooManyShelves() || c.frozen.Len() > 0)
 }
 
 // Each start begins new trays.
@@ -199,13 +223,13 @@ func (s *Store) nextClearing() *fold {
 // take too much memory, it chooses the oldest.
 func (s *Store) beginClearing() bool {
 	c, stats := &s.chores, s.currentStats()
-	if stats.trayPressure < clearingFrom && !s.tooManyTrays() {
+	if !s.wantsClearing(stats) {
 		return false
 	}
 	trays := slices.SortedFunc(maps.Values(s.trays), func(a, b *file) int { return cmp.Compare(a.number, b.number) })
 	trays = slices.DeleteFunc(trays, (*file).stuck)
 	c.clearing = trays[0]
-	if stats.TrayBytes-stats.StuckBytes >= int64(clearingFrom*float64(stats.trayRoom)) {
+	if s.traysTooLarge(stats) {
 		gain := func(f *file) int64 { return f.size.Load() - max(f.carriedBytes, f.stuckBytes) }
 		c.clearing = slices.MaxFunc(trays, func(a, b *file) int { return cmp.Compare(gain(a), gain(b)) })
 	}

@@ -176,6 +176,18 @@ func (b *runBuilder) push(span ranges.Span, runs []run, latest run) []run {
 	return append(runs[:kept:kept], latest)
 }
 
+// inTray returns those of r's keys whose values are in tray.
+func inTray(r *sorted.Run, tray *file) run {
+	var b runBuilder
+	var c sorted.Cursor
+	for c.MoveTo(r, 0); c.Valid(); c.Next() {
+		if placeOf(c.Value).owner == tray.number {
+			b.addEncoded(c.Key, c.Value)
+		}
+	}
+	return b.finish()
+}
+
 func pairsOf(runs []run) []*sorted.Run {
 	all := make([]*sorted.Run, len(runs), len(runs)+1)
 	for i, r := range runs {

@@ -1,6 +1,6 @@
 // Package shelf stores ordered keys and values without compaction, so that a steady write and a moved byte cost
 // little. It knows nothing of replicas: to it the engine's spaces are prefixes, and a shelf may span many.
-// Nothing in the product uses it yet. See journal/decisions/shelves.md.
+// Package engine keeps users' data in it, if asked to. See journal/decisions/shelves.md.
 //
 // All keys are divided among shelves of about 32 MB. From its oldest data to its newest, a shelf has
 //
@@ -36,7 +36,7 @@
 //	write.go, buffer.go, tiers.go  the way of a write: buffers, spills, and the saving of lists
 //	read.go, scan.go, weigh.go     gets, views, scans and sizes
 //	reshape.go, stage.go           drops, bases from a stream, and frozen data as a base
-//	chores.go, trim.go             what to fold
+//	chores.go, trim.go, room.go    what to fold
 //	fold.go, pace.go               how, and how fast
 //	checkpoint.go, description.go  durability, and the start
 //	keptstages.go                  durability for stages alone

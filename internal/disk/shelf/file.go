@@ -40,6 +40,7 @@ type file struct {
 	size   atomic.Int64
 	pins   atomic.Int32
 	handle resident.Slot[handle]
+	via    io.ReaderAt // Only a stand-in has it, and reads through it. See CheckFile.
 
 	// Its writer's.
 	out     vfs.File
@@ -194,14 +195,18 @@ func (f *file) read(offset, length int64, buf *[]byte) ([]byte, error) {
 }
 
 func (f *file) readInto(b []byte, offset int64) error {
-	h, err := f.lockHandle()
-	if err != nil {
-		return err
+	in := f.via
+	if in == nil {
+		h, err := f.lockHandle()
+		if err != nil {
+			return err
+		}
+		defer h.mu.RUnlock()
+		in = h.in
+		f.dir.reads.Add(1)
+		f.dir.readBytes.Add(int64(len(b)))
 	}
-	defer h.mu.RUnlock()
-	f.dir.reads.Add(1)
-	f.dir.readBytes.Add(int64(len(b)))
-	switch n, err := h.in.ReadAt(b, offset); {
+	switch n, err := in.ReadAt(b, offset); {
 	case n == len(b) && (err == nil || err == io.EOF):
 		return nil
 	case errors.Is(err, io.EOF):

@@ -47,10 +47,13 @@ func (f *fold) run() error {
 	} else if err == nil {
 		err = f.rewrite()
 	}
+	failed, _ := errors.AsType[*ReadError](err)
+	if failed != nil {
+		f.s.opts.OnTrouble(err) // Before the lock, whose holder may be waiting for the same disk.
+	}
 	f.s.writing.Lock()
 	defer f.s.writing.Unlock()
 	defer f.s.publishStats()
-	failed, _ := errors.AsType[*ReadError](err)
 	for _, h := range f.marked() {
 		h.fold, h.sinceFold = nil, nil
 		if failed != nil {
@@ -96,6 +99,9 @@ func (f *fold) rewrite() error {
 func (f *fold) install(bases []*newBase) {
 	s := f.s
 	s.chores.folds++
+	for _, b := range bases {
+		s.foldedBytes.Add(b.diskBytes())
+	}
 	for n, marked := 0, f.marked(); len(marked) > 0; marked = marked[n:] {
 		for n = 1; n < len(marked) && marked[n].span.Start == marked[n-1].span.End; {
 			n++
@@ -164,16 +170,8 @@ func (f *fold) carry() error {
 	if err != nil {
 		return err
 	}
-	var all, moving runBuilder
-	all.addMerged(p.span, runs...)
-	before := all.finish().Run
-	var c sorted.Cursor
-	for c.MoveTo(before, 0); c.Valid(); c.Next() {
-		if placeOf(c.Value).owner == f.tray.number {
-			moving.addEncoded(c.Key, c.Value)
-		}
-	}
-	moved, err := f.copyValues(part{span: p.span, contents: &contents{runs: []run{moving.finish()}, trays: p.trays}})
+	before := new(runBuilder).merge(p.span, runs...).Run
+	moved, err := f.copyValues(part{span: p.span, contents: &contents{runs: []run{inTray(before, f.tray)}, trays: p.trays}})
 	if err != nil {
 		return err
 	}

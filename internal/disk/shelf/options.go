@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -9,7 +10,7 @@ import (
 // Options may differ from one start to the next. Only Dir is required.
 type Options struct {
 	FS  vfs.FS
-	Dir string // The store's alone.
+	Dir string // Others may keep files there, unless IsFile is true of their names.
 
 	// MemoryBytes bounds buffers, runs, indexes and one fold. Each long scan takes up to a tenth more.
 	// All of it is on Go's heap. It should be a hundredth of the data.
@@ -28,8 +29,14 @@ type Options struct {
 	Frozen Frozen
 	// Remove deletes a file. It may do so gradually, unless files are piling up, which hurry says.
 	Remove func(path string, hurry bool) error
-	// OnTrouble is told each error of Run's work, which goes on. It must not wait.
+	// Spare returns how much of the disk folds may still take. Unless set, there is plenty. It must not wait, and nor must the functions below.
+	Spare func() int64
+	// OnTrouble is told each error of Run's work, which goes on, and each read of an index or a list that the disk refuses, though its twin may make up for it.
 	OnTrouble func(error)
+	// TroublePause is how long Run then waits.
+	TroublePause time.Duration
+	// OnCheckpointWanted is called after each change for as long as Stats wants one.
+	OnCheckpointWanted func()
 }
 
 func (o Options) withDefaults() Options {
@@ -38,10 +45,17 @@ func (o Options) withDefaults() Options {
 	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
 	o.ShelfBytes = cmp.Or(o.ShelfBytes, 32<<20)
 	o.SpillBytes = cmp.Or(o.SpillBytes, 64<<10)
+	o.TroublePause = cmp.Or(o.TroublePause, troublePause)
 	o.Columns = cmp.Or(o.Columns, 16)
 	o.TrayShare = cmp.Or(o.TrayShare, 0.45)
 	if o.Remove == nil {
 		o.Remove = func(path string, _ bool) error { return o.FS.Remove(path) }
+	}
+	if o.Spare == nil {
+		o.Spare = func() int64 { return mostSize }
+	}
+	if o.OnCheckpointWanted == nil {
+		o.OnCheckpointWanted = func() {}
 	}
 	if o.OnTrouble == nil {
 		o.OnTrouble = func(error) {}

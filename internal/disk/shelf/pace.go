@@ -46,7 +46,11 @@ func (s *Store) Delay(bytes int64) time.Duration {
 func foldRate(stats *Stats, intake float64) float64 {
 	// A tray is cleared at twice the mean size. Its shelves' bases are then read and written, and it is read.
 	perByte := 1 + max(float64(stats.BaseBytes)/float64(max(stats.TrayBytes, stats.trayRoom/16)), 1)
-	return max(intake*perByte, leastFoldRate) * math.Pow(min(max(stats.Pressure, 0.9), 4), 6)
+	rate := max(intake*perByte, leastFoldRate) * math.Pow(min(max(stats.Pressure, 0.9), 4), 6)
+	if stats.thrifty {
+		return max(rate, thriftyFoldRate)
+	}
+	return rate
 }
 
 // A pacer spreads the work of folds evenly over time.
@@ -103,15 +107,27 @@ func (s *Store) Run(ctx context.Context) {
 	workers.Wait()
 }
 
+// Busy reports whether Run has work at hand.
+func (s *Store) Busy() bool {
+	if !s.tidying.TryLock() {
+		return true
+	}
+	defer s.tidying.Unlock()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.failure == nil && s.hasChores(s.currentStats()) || s.dir.doomedBytes.Load() > 0
+}
+
 // work calls step whenever it is wanted, or says that there is more to do.
 func (s *Store) work(ctx context.Context, wanted wake.Signal, step func() (more bool, err error)) {
 	for ctx.Err() == nil {
 		more, err := step()
 		if err != nil && ctx.Err() == nil {
-			s.opts.OnTrouble(err)
-			pause := troublePause
+			pause := s.opts.TroublePause
 			if _, noted := errors.AsType[*ReadError](err); noted {
-				pause /= 100 // The next step passes over what cannot be read.
+				pause /= 100 // The fold has told of it, and the next step passes over what cannot be read.
+			} else {
+				s.opts.OnTrouble(err)
 			}
 			sleep(ctx, pause)
 		} else if !more {

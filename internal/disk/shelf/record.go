@@ -123,8 +123,11 @@ func (t twins) read(f *file, origin int64) ([]byte, error) {
 		return content, nil
 	}
 	content, err := t.readCopy(f, origin, true)
-	if err != nil && !errors.Is(first, ErrDamaged) {
-		return nil, first
+	if !errors.Is(first, ErrDamaged) {
+		f.dir.opts.OnTrouble(f.failed(ranges.Span{}, first))
+		if err != nil {
+			return nil, first
+		}
 	}
 	return content, err
 }

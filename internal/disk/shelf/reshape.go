@@ -119,6 +119,7 @@ func (s *Store) Adopt(span ranges.Span, about Size) error {
 			f := s.dir.newFile(s.dir.lastNumber.Add(1), frozenFile)
 			f.span, f.promised = span, true // It was the only copy before any description named it.
 			about = Size{min(max(about.Pairs, 0), mostSize), min(max(about.Bytes, 0), mostSize)}
+			f.size.Store(max(about.Bytes, 1)) // Its room too comes back only after a checkpoint.
 			s.own(f)
 			s.replace(span, s.newShelf(span, &contents{base: &base{file: f}, baseSize: about}))
 		}

@@ -401,6 +401,11 @@ func audit(t testing.TB, s *Store) {
 		}
 	}
 	other.sums.spilledBytes = s.sums.spilledBytes
+	for _, f := range s.files {
+		if f.kind == baseFile {
+			other.sums.baseFileBytes += f.size.Load()
+		}
+	}
 	if reached != "" || other.sums != s.sums || !maps.Equal(other.unsaved, s.unsaved) || buffered != len(s.buffered) {
 		t.Fatalf("the shelves end at %q, and the sums are\n%+v, not\n%+v", reached, s.sums, other.sums)
 	}

@@ -70,7 +70,7 @@ func (s *Store) newScanner(how manner) (_ *scanner, done func()) {
 	return sc, func() {
 		clear(sc.runs)
 		sc.later.merger.Stop()
-		sc.s, sc.later.part, sc.later.manner = nil, part{}, manner{}
+		sc.s, sc.later.part, sc.later.manner, sc.base.standIn = nil, part{}, manner{}, nil
 		pool.Put(sc)
 	}
 }

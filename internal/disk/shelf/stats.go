@@ -5,6 +5,8 @@ type Stats struct {
 	Shelves, Files int
 	// BaseBytes is what shelves use of bases. FrozenBytes is the part of that which is still to be folded out of Options.Frozen.
 	BaseBytes, FrozenBytes int64
+	// FileBytes is the size of the files that shelves use. LaterBytes is what they use of trays, where an overwritten value may still count.
+	FileBytes, LaterBytes int64
 	// StuckBytes is the part of TrayBytes that failed reads keep on the disk.
 	TrayBytes, StuckBytes int64
 	// RetiredBytes are files that wait for a checkpoint, and DoomedBytes files that wait to be deleted.
@@ -24,10 +26,11 @@ type Stats struct {
 	// WantsCheckpoint says that one would free much room, or shorten the next start.
 	WantsCheckpoint bool
 
-	Reads, ReadBytes, WrittenBytes, SpilledBytes int64
-	Folds, Carries, Loads                        int64
+	Reads, ReadBytes, WrittenBytes, SpilledBytes, FoldedBytes int64
+	Folds, Carries, Loads                                     int64
 
-	trayRoom, listRoom           int64
+	thrifty                      bool
+	spare, trayRoom, listRoom    int64
 	trayPressure, growthPressure float64
 }
 
@@ -37,6 +40,7 @@ func (s *Store) Stats() Stats {
 	stats.DoomedBytes = s.dir.doomedBytes.Load()
 	stats.MemoryBytes += s.runs.Total()
 	stats.Reads, stats.ReadBytes, stats.WrittenBytes = s.dir.reads.Load(), s.dir.readBytes.Load(), s.dir.writtenBytes.Load()
+	stats.FoldedBytes = s.foldedBytes.Load()
 	stats.Loads = s.runs.Loads()
 	return stats
 }
@@ -47,6 +51,9 @@ func (s *Store) publishStats() {
 	if s.hasChores(stats) {
 		s.choreWanted.Raise()
 	}
+	if stats.WantsCheckpoint && !s.checkpoints.open {
+		s.opts.OnCheckpointWanted()
+	}
 }
 
 // currentStats needs the writing lock.
@@ -56,14 +63,17 @@ func (s *Store) currentStats() *Stats {
 		Shelves: s.shelves.Len(), Files: len(s.files), BaseBytes: sums.baseBytes, FrozenBytes: sums.frozenBytes,
 		RetiredBytes: s.checkpoints.retiredBytes, Unfoldable: s.chores.unfoldable.Len(),
 		MemoryBytes: sums.bufferBytes + sums.runBytes, BufferBytes: sums.bufferBytes, IndexBytes: sums.indexBytes, ListBytes: sums.listBytes,
-		SpilledBytes: sums.spilledBytes, Folds: s.chores.folds, Carries: s.chores.carries,
+		LaterBytes: sums.laterBytes, SpilledBytes: sums.spilledBytes, Folds: s.chores.folds, Carries: s.chores.carries,
 		trayRoom: max(int64(o.TrayShare*float64(sums.baseBytes)), o.leastTrayBytes()),
 		listRoom: max(o.residentBytes()*4/5-sums.indexBytes, o.residentBytes()/4, 1),
 	}
+	stats.spare, stats.thrifty = o.Spare(), s.chores.thrifty
+	stats.trayRoom = min(stats.trayRoom, max(stats.spare, o.leastTrayBytes()))
 	for _, f := range s.trays {
 		stats.TrayBytes += f.size.Load()
 		stats.StuckBytes += f.stuckBytes
 	}
+	stats.FileBytes = stats.TrayBytes + sums.baseFileBytes
 	room := float64(stats.TrayBytes-stats.StuckBytes) / float64(stats.trayRoom)
 	// However short memory is, trays get a sixteenth of their room. Beyond that, loading lists again is the lesser cost.
 	memory := min(float64(sums.listBytes-sums.stuckListBytes)/float64(stats.listRoom), 16*room)
@@ -73,6 +83,7 @@ func (s *Store) currentStats() *Stats {
 	}
 	stats.Pressure = max(stats.trayPressure, stats.growthPressure)
 	stats.ShortOfMemory = memory > max(room, clearingFrom*3/4) || sums.indexBytes+sums.listBytes > o.residentBytes()
-	stats.WantsCheckpoint = s.checkpoints.retiredBytes > stats.trayRoom/8 || len(s.checkpoints.keptStages) > manyKeptStages
+	stats.WantsCheckpoint = s.checkpoints.retiredBytes > stats.trayRoom/8 || stats.thrifty && s.checkpoints.retiredBytes > 0 ||
+		len(s.checkpoints.keptStages) > manyKeptStages
 	return stats
 }

@@ -52,6 +52,7 @@ type Store struct {
 	choreWanted wake.Signal
 	trim        atomic.Pointer[ranges.Span] // The last that a scan has suggested.
 	stats       atomic.Pointer[Stats]
+	foldedBytes atomic.Int64
 }
 
 // A shelf is a span of keys, and their data.
@@ -84,8 +85,8 @@ type sums struct {
 	excessBytes                        int64 // By which shelves that can be folded are overgrown.
 	stuckListBytes                     int64 // Of the shelves that cannot.
 
-	// These two are not enter's.
-	bufferBytes, spilledBytes int64
+	// These are not enter's.
+	bufferBytes, spilledBytes, baseFileBytes int64
 }
 
 func newStore(opts Options) *Store {
@@ -110,6 +111,13 @@ func (s *Store) Close() {
 	}
 	s.dir.handles.Clear()
 	s.runs.Clear()
+}
+
+// Err returns why the store writes no more, or nil.
+func (s *Store) Err() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.failure
 }
 
 // change runs f under the writing lock, unless the store has failed.
@@ -281,6 +289,9 @@ func (s *Store) letGo(old *contents, heirs ...*contents) {
 
 // own makes f one of the store's files, and takes over its first pin.
 func (s *Store) own(f *file) {
+	if f.kind == baseFile && s.files[f.number] != f {
+		s.sums.baseFileBytes += f.size.Load()
+	}
 	s.files[f.number] = f
 	if f.kind == trayFile {
 		s.trays[f.number] = f
@@ -295,6 +306,9 @@ func (s *Store) review(f *file) {
 	case len(f.users) == 0:
 		delete(s.files, f.number)
 		delete(s.trays, f.number)
+		if f.kind == baseFile {
+			s.sums.baseFileBytes -= size
+		}
 		s.checkpoints.retire(f)
 	case f.kind == baseFile && !f.sparse && size-f.liveBytes > max(size/3, s.opts.smallBaseBytes()):
 		f.sparse = true
@@ -332,6 +346,9 @@ func (s *Store) appendTo(f *file, b []byte) error {
 	}
 	if err := f.append(b); err != nil {
 		return err
+	}
+	if f.kind == baseFile {
+		s.sums.baseFileBytes += int64(len(b))
 	}
 	s.checkpoints.unsynced[f.number] = f
 	s.failure = f.writeBack()

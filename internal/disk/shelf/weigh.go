@@ -11,7 +11,12 @@ const samples = 256
 
 // Measure is Scan for callers that need only each value's length. It reads blocks of bases, and no value from a tray.
 func (v *View) Measure(span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
-	return v.scan(span, manner{blank: true}, func(key, value []byte) bool { return visit(key, len(value)) })
+	return v.ScanBlank(span, func(key, value []byte) bool { return visit(key, len(value)) })
+}
+
+// ScanBlank is Measure in the shape of Scan. Of a value, only the length is right.
+func (v *View) ScanBlank(span ranges.Span, visit func(key, value []byte) bool) error {
+	return v.scan(span, manner{blank: true}, visit)
 }
 
 // Weigh tells how much span holds, and where, from the indexes. It visits ascending keys, which need not exist, each with an

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/net/certs"
 )
 
@@ -27,6 +28,9 @@ type Config struct {
 	Join      []string // Other nodes' advertised addresses. May include this one's.
 	Zone      string
 	Version   string // This program's.
+
+	Layout  engine.Layout // Of a new directory's data.
+	Convert bool          // Data in Pebble's layout becomes shelves.
 
 	Memory     int64          // Bytes.
 	Keys       *certs.Keyring // Nil for no TLS.

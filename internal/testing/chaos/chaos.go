@@ -30,6 +30,7 @@ type Options struct {
 	For    time.Duration // How long new faults keep coming.
 	Faults []string      // Which of FaultNames to inject; if empty, all of them and a finale.
 	Flags  []string      // More flags for every node.
+	Layout string        // See localcluster.Options.
 	Binary string        // The drover-lab program; this one if empty.
 	Dir    string        // Where the run's own directory goes; the temporary one if empty.
 	Keep   bool          // Leave the evidence of a run that passes, too.

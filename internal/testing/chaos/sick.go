@@ -127,10 +127,10 @@ func (r *run) isReady(ctx context.Context, i slot) bool {
 	return r.nodes[i].WaitReady(ctx) == nil
 }
 
-// flipBits damages up to three of a node's tables and files of values, in place.
+// flipBits damages up to three of a node's files of data, in place.
 func (r *run) flipBits(rng *rand.Rand, i slot) error {
 	var paths []string
-	for _, pattern := range []string{"*.sst", "*.blob"} {
+	for _, pattern := range []string{"*.sst", "*.blob", "*.tray", "*.base"} {
 		found, err := filepath.Glob(filepath.Join(r.nodes[i].Dir, "store", "data", pattern))
 		if err != nil {
 			return err

@@ -53,7 +53,7 @@ func newWorld(opts Options, dir string) (w *world, err error) {
 	w.trace = newTrace(w.runLog)
 	w.current.Store(new(scene))
 	w.cluster, err = localcluster.New(localcluster.Options{
-		Binary: opts.Binary, Dir: dir, Nodes: slots, Flags: append([]string{"--memory", "256MiB"}, opts.Flags...),
+		Binary: opts.Binary, Dir: dir, Nodes: slots, Flags: append([]string{"--memory", "256MiB"}, opts.Flags...), Layout: opts.Layout,
 	})
 	if err != nil {
 		return nil, err

@@ -489,13 +489,13 @@ func TestDisksRestoredFromDifferentMomentsAreSetAsideWhole(t *testing.T) {
 	}
 }
 
-// dataFiles returns the sizes of a store's tables and blob files.
+// dataFiles returns the sizes of a store's files of data.
 func dataFiles(t *testing.T, store string) map[string]int64 {
 	sizes := map[string]int64{}
 	entries, err := os.ReadDir(store + "/data")
 	check(t, err)
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && slices.Contains([]string{".sst", ".blob"}, filepath.Ext(entry.Name())) {
+		if info, err := entry.Info(); err == nil && slices.Contains([]string{".sst", ".blob", ".tray", ".base"}, filepath.Ext(entry.Name())) {
 			sizes[entry.Name()] = info.Size()
 		}
 	}

@@ -39,6 +39,9 @@ type Options struct {
 	Flags []string // More flags for every node.
 	Env   []string // More NAME=value for every node.
 
+	// Layout is the nodes' --layout, or Mixed. Unless set, it is DROVER_LAYOUT's, so that any test can be run on shelves.
+	Layout string
+
 	// Peak is the most nodes that will run at once, if more than Nodes. Cores
 	// and memory are shared out among that many.
 	Peak int

@@ -57,7 +57,7 @@ func (n *Node) ID() ranges.NodeID {
 func (n *Node) Start() error {
 	cmd := exec.Command(n.Binary, n.args()...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(n.cluster.procs()), "DROVER_CERTS="+n.cluster.nodeCerts)
-	cmd.Env = append(cmd.Env, n.Env...)
+	cmd.Env = slices.Concat(cmd.Env, n.layoutEnv(), n.Env)
 	// In a group of its own, the node does not see the terminal's Ctrl-C. And
 	// if it is paused when this process dies, the kernel wakes it to hang up.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -90,6 +90,23 @@ func (n *Node) Start() error {
 	time.AfterFunc(time.Second, func() { _, _ = stdin.Write([]byte{'\n'}) }) // Fails only if the process has ended.
 	n.process = p
 	return nil
+}
+
+// Mixed is an Options.Layout. Of each three nodes one is on shelves, one keeps to Pebble's layout, and one converts at its first restart.
+const Mixed = "mixed"
+
+// layoutEnv uses variables, which an earlier release ignores. It would refuse flags.
+func (n *Node) layoutEnv() []string {
+	layout := cmp.Or(n.cluster.opts.Layout, os.Getenv("DROVER_LAYOUT"))
+	switch {
+	case layout == "":
+		return nil
+	case layout != Mixed:
+		return []string{"DROVER_LAYOUT=" + layout}
+	case n.Index%3 == 0:
+		return []string{"DROVER_LAYOUT=shelves"}
+	}
+	return []string{"DROVER_LAYOUT=pebble", fmt.Sprint("DROVER_CONVERT=", n.Index%3 == 2 && n.ID() != 0)}
 }
 
 func (n *Node) args() []string {

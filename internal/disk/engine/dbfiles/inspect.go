@@ -13,7 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine/interval"
 )
 
-// A File is a table or a blob file that Pebble's current version uses.
+// A File is a table or a blob file that Pebble's current version uses, or a file of shelves.
 type File struct {
 	Name    string
 	Number  uint64

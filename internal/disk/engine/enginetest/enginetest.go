@@ -3,6 +3,9 @@ package enginetest
 
 import (
 	"fmt"
+	"path"
+	"reflect"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -23,6 +26,15 @@ func init() {
 	engine.ShortenWaits(true)
 	engine.ShortenRetries()
 	salvage.OutagePause = 0
+}
+
+// OnShelves runs tests again, with every new directory on shelves.
+func OnShelves(t *testing.T, tests ...func(*testing.T)) {
+	engine.SetUsualLayout(engine.OnShelves)
+	t.Cleanup(func() { engine.SetUsualLayout(engine.OnPebble) })
+	for _, test := range tests {
+		t.Run(path.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name())[1:], test)
+	}
 }
 
 // UseRealTimes undoes the shortening of the engine's waits until t ends.

@@ -54,6 +54,9 @@ func NewSite(t *testing.T, valueBytes int, more func(*Site, *engine.DB)) *Site {
 	s := &Site{T: t, Mem: vfs.NewCrashableMem(), ValueBytes: valueBytes}
 	db, err := engine.Open(SiteDir, engine.Options{FS: s.Mem, MemoryBytes: 64 << 20})
 	Must(t, err)
+	if db.Layout() == engine.OnShelves {
+		db.NewSpace() // There a snapshot replaces all of its space, so it must not get this one.
+	}
 	for r := range SiteRanges {
 		b := &engine.Batch{}
 		b.Add(engine.PutRecord, engine.Home{Space: 1, Range: ranges.RangeID(r)}, []byte("born"), bytes.Repeat([]byte{'b'}, 200))
@@ -199,9 +202,9 @@ func (s *Site) syncDirOf(path string) {
 	Must(s.T, errors.Join(dir.Sync(), dir.Close()))
 }
 
-// Find returns where text is among the tables and blob files.
+// Find returns where text is among the tables, the blob files and the files of shelves.
 func (s *Site) Find(text string) (path string, offset int) {
-	for _, path := range slices.Backward(append(s.Files(".sst"), s.Files(".blob")...)) {
+	for _, path := range slices.Backward(slices.Concat(s.Files(".sst"), s.Files(".blob"), s.Files(".tray"), s.Files(".base"))) {
 		if offset := bytes.Index(s.Read(path), []byte(text)); offset >= 0 {
 			return path, offset
 		}

@@ -38,9 +38,11 @@ type Store interface {
 	Err() error
 	Stopped() <-chan struct{}
 
-	// LiveFiles returns the tables and blob files that are in use, in the order of their numbers.
+	// LiveFiles returns the files of data that are in use, in the order of their numbers.
 	LiveFiles() ([]dbfiles.File, error)
 	IsLive(dbfiles.File) bool
+	// Inspect reads one from the disk, and returns its first fault. An err says nothing about the file. It calls pace before each read.
+	Inspect(f dbfiles.File, pace func(bytes int) error) (fault, err error)
 	// Deleted returns a quick test of whether one of the files that are in use now has since been deleted.
 	Deleted() func(dbfiles.File) bool
 
@@ -137,13 +139,13 @@ func (s *Scrubber) scrubPass(below uint64) error {
 }
 
 func (s *Scrubber) scrubFile(f dbfiles.File) error {
-	faults, err := s.files.Inspect(f, s.paceRead)
-	if len(faults) > 0 && s.store.IsLive(f) {
+	fault, err := s.store.Inspect(f, s.paceRead)
+	if fault != nil && s.store.IsLive(f) {
 		s.AwaitTurn()
 	}
 	// The scrub holds no file back, so this one may have been deleted while it was read.
-	if len(faults) > 0 && s.store.IsLive(f) {
-		return s.store.ReportDamage(s.files.FS.PathJoin(s.files.Dir, f.Name), faults[0].Err)
+	if fault != nil && s.store.IsLive(f) {
+		return s.store.ReportDamage(s.files.FS.PathJoin(s.files.Dir, f.Name), fault)
 	} else if err == nil && f.Copied {
 		err = s.scrubCopy(f)
 	}
@@ -171,10 +173,10 @@ func (s *Scrubber) CheckFiles(interrupted func() error, below uint64, span time.
 	files = slices.DeleteFunc(files, func(f dbfiles.File) bool { return f.Number >= below })
 	began := time.Now()
 	for _, f := range slices.Backward(files) {
-		faults, err := s.files.Inspect(f, func(int) error { return interrupted() })
-		damaged := len(faults) > 0 && s.store.IsLive(f)
+		fault, err := s.store.Inspect(f, func(int) error { return interrupted() })
+		damaged := fault != nil && s.store.IsLive(f)
 		if damaged && report {
-			err = s.store.ReportDamage(s.files.FS.PathJoin(s.files.Dir, f.Name), faults[0].Err)
+			err = s.store.ReportDamage(s.files.FS.PathJoin(s.files.Dir, f.Name), fault)
 		}
 		if err != nil || damaged || time.Since(began) > span {
 			return f.Number, damaged, err

@@ -1,0 +1,63 @@
+package shelf
+
+// A fold writes before it frees, and a tray goes only once all its shelves are folded. So on a disk that fills, trays are
+// kept within the room that is left, and on a full one the folds come first that free most.
+
+const (
+	// thriftyShare is the part of a shelf that may be deleted, and of the bases that may be in trays, while the store is thrifty.
+	thriftyShare = 32
+	// thriftyFoldRate is the least at which folds then work. See leastFoldRate.
+	thriftyFoldRate = 256 << 20
+	// Clearing a tray may make bases grow. It leaves room for this many shelves to the folds that shrink them.
+	shrinkingRoom = 2
+)
+
+// SetThrifty says whether room matters more than wear, as it does on a full disk. A caller whose Options have
+// Spare must call it now and then in any case, since folds that wait for room look again only after some change.
+func (s *Store) SetThrifty(thrifty bool) error {
+	return s.change(func() error {
+		if s.chores.thrifty == thrifty {
+			return nil
+		}
+		s.chores.thrifty = thrifty
+		for _, h := range s.shelves.Values() {
+			s.chores.forget(h)
+			s.noteChores(h)
+		}
+		return nil
+	})
+}
+
+// deletedBytes returns about how much of c's base its deletes hide.
+func (c *contents) deletedBytes() int64 {
+	return min(c.later().deletes, c.baseSize.Pairs) * (c.baseSize.Bytes / max(c.baseSize.Pairs, 1))
+}
+
+// nextDue returns the shelf that is due and comes first, or nil.
+func (s *Store) nextDue() (next *shelf) {
+	gain := func(h *shelf) int64 { return h.contents.deletedBytes() - h.contents.later().valueBytes }
+	s.chores.due.Scan(func(_ string, h *shelf) bool {
+		if next == nil || gain(h) > gain(next) {
+			next = h
+		}
+		return s.chores.thrifty
+	})
+	return next
+}
+
+// mayGrow reports whether there is room for the folds that may not shrink their bases.
+func (s *Store) mayGrow(stats *Stats) bool { return stats.spare >= shrinkingRoom*s.opts.ShelfBytes }
+
+// traysTooLarge reports whether trays are to be cleared for the sake of room.
+func (s *Store) traysTooLarge(stats *Stats) bool {
+	most := int64(clearingFrom * float64(stats.trayRoom))
+	if s.chores.thrifty {
+		most = min(most, max(stats.BaseBytes/thriftyShare, s.opts.smallBaseBytes()))
+	}
+	return stats.TrayBytes-stats.StuckBytes >= max(most, 1)
+}
+
+// wantsClearing reports whether some tray is to be cleared, for whatever reason.
+func (s *Store) wantsClearing(stats *Stats) bool {
+	return stats.trayPressure >= clearingFrom || s.traysTooLarge(stats) || s.tooManyTrays()
+}
