@@ -3,7 +3,10 @@ package transport
 import (
 	"context"
 	"errors"
+	"io"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -26,6 +29,7 @@ type dialer struct {
 	cancel context.CancelFunc
 	redial wake.Signal
 	wanted atomic.Bool // Since its last turn, the link has had something to send, or the peer has dialed.
+	told   atomic.Bool // See reportGone.
 
 	failures int  // In a row, counting the connections that have just broken. It belongs to the goroutine.
 	refused  bool // So does this: the last dial reached a node that is starting, or that will not have this one.
@@ -107,12 +111,28 @@ func (l *link) keepDialing(ctx context.Context, d *dialer, broken error) bool {
 		if dials == 0 {
 			l.whileDialer(d, l.fail)
 		}
+		if l.lane == wire.LaneHeartbeat && turnedAway(err) && !d.told.Load() {
+			l.whileDialer(d, l.reportGone)
+		}
 		if !complained && (broken != nil || dials >= quietDials) {
 			log.Info("cannot reach a peer", "reason", err)
 			complained = true
 		}
 	}
 	return false
+}
+
+// turnedAway reports whether a dial has failed since nothing listens, or a node that is starting does.
+// A proxy in front of a closed port takes the connection, and then ends it.
+func turnedAway(err error) bool {
+	return slices.ContainsFunc([]error{syscall.ECONNREFUSED, errRefused, io.EOF, syscall.ECONNRESET}, func(sign error) bool { return errors.Is(err, sign) })
+}
+
+// reportGone follows such a dial. A firewall can refuse this node's dials while the peer's own connection carries its heartbeats.
+func (l *link) reportGone() {
+	if report := l.peers.cfg.Gone; report != nil && l.accepted == nil && l.dialed == nil && !l.dialer.told.Swap(true) {
+		l.peers.cfg.Post(func() { report(l.to) })
+	}
 }
 
 // toFormerPeer reports whether this node has stopped sending the other heartbeats. Moves leave it linked

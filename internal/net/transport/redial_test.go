@@ -5,9 +5,12 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wake"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/effort"
 )
@@ -80,5 +83,52 @@ func TestALinkPaysToDialAgainUnlessThePeerHasDialed(t *testing.T) {
 		two.send(heartbeat(2))
 		one.send(heartbeat(3))
 		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func TestAPeerIsGoneOnlyOnceItHasClosedItsConnectionsAndRefusesMore(t *testing.T) {
+	gone := make(chan ranges.NodeID, 10)
+	var rejecting atomic.Bool
+	rejected := wake.NewSignal()
+	one, two := startPair(t, nil, func(cfg *PeerConfig) {
+		if cfg.Self.Node != 1 {
+			return
+		}
+		cfg.Gone = func(node ranges.NodeID) { gone <- node }
+		cfg.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
+			if rejecting.Load() {
+				rejected.Raise()
+				return nil, syscall.ECONNREFUSED
+			}
+			return patientDialer(ctx, addr)
+		}
+	})
+	beat := func(n *testNode) {
+		n.post(func() { n.Send(n.peer, &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: new(wire.Heartbeat)}) })
+	}
+	beat(two)
+	<-one.heartbeats
+
+	rejecting.Store(true) // As a firewall does, in one direction.
+	for range 3 {
+		beat(one)
+		<-rejected
+	}
+	looked := make(chan struct{})
+	one.post(func() { one.post(func() { close(looked) }) })
+	<-looked
+	if len(gone) > 0 {
+		t.Fatal("a peer whose heartbeats still have a connection is gone")
+	}
+
+	rejecting.Store(false)
+	beat(one)
+	<-two.heartbeats
+	two.stop()
+	for beats := time.Tick(50 * time.Millisecond); len(gone) == 0; <-beats {
+		beat(one)
+	}
+	if node := <-gone; node != 2 {
+		t.Errorf("%v is gone", node)
 	}
 }

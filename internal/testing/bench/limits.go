@@ -194,9 +194,17 @@ func (r *Report) judgeOutages(l *limits) {
 		case slowDiskOutage:
 			// Its ranges never stop answering.
 		default:
-			l.atMost(fmt.Sprintf("the time until every range answered after %q (s)", f.Name), f.Figures["all_answer_s"], 2)
+			l.atMost(fmt.Sprintf("the time until every range answered after %q (s)", f.Name), f.Figures["all_answer_s"], silenceLimit(f.Name))
 		}
 	}
+}
+
+// silenceLimit is in seconds. Only a killed node's machine says that it has gone.
+func silenceLimit(fault string) float64 {
+	if strings.HasPrefix(fault, "kill") {
+		return 0.5
+	}
+	return 1.5
 }
 
 // Judge adds to Misses the limits that the run did not keep. All but that on stalls need a peer.

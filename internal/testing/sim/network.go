@@ -44,9 +44,19 @@ func (n *network) connected(a, b ranges.NodeID) bool {
 // cut loses all that from sends to, until the result is called.
 func (n *network) cut(from, to ranges.NodeID) (mend func()) {
 	n.links[from][to].cuts++
+	if n.c.profile.refusals && n.c.chance(0.3) {
+		n.refuse(from, to)
+	}
 	return func() {
 		n.links[from][to].cuts--
 		n.reconnect(from, to)
+	}
+}
+
+// refuse tells from that to seems to be gone.
+func (n *network) refuse(from, to ranges.NodeID) {
+	if p := n.c.node(from).process; p != nil && from != to {
+		p.post(n.c.around(10*ms+2*n.c.profile.latency), func() { p.store.Gone(to) })
 	}
 }
 
@@ -54,6 +64,9 @@ func (n *network) cut(from, to ranges.NodeID) (mend func()) {
 // not come, since a store must not depend on it.
 func (n *network) reconnect(from, to ranges.NodeID) {
 	c := n.c
+	if c.profile.refusals && c.noisy && c.chance(0.05) {
+		n.refuse(from, to)
+	}
 	if p := c.node(from).process; p != nil && from != to && !(c.noisy && c.chance(0.3)) {
 		p.post(c.between(ms, 100*ms), func() {
 			p.store.Unreachable(to)

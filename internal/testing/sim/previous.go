@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"cmp"
+
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
 )
@@ -18,7 +21,11 @@ func (p *process) noteSupport(from ranges.NodeID, b *wire.Heartbeat) {
 	}
 }
 
-// wouldRelyOn reports whether such a leader would count on s without asking. That is safe only with sound clocks.
+// wouldRelyOn reports whether such a leader would count on s without asking. That is safe only with sound clocks,
+// and while no support ends early.
 func (p *process) wouldRelyOn(s wire.Support) bool {
+	if profile := &p.c.profile; profile.refusals && cmp.Or(profile.settings.ClusterVersion, version.Binary) >= version.NoLeases {
+		return false
+	}
 	return p.Now() < p.leasedUntil[s] && !p.losesTime && p.c.profile.driftPPM <= maxDriftPPM
 }

@@ -28,6 +28,8 @@ type profile struct {
 
 	askers bool // Every other client confirms its reads itself.
 
+	refusals bool // A killed node's machine refuses connections. So do some links that are cut, and a few that are sound.
+
 	unsettle float64 // The chance that a replica leaves Raft's steady path when it advances.
 
 	sessionBudget int64 // Of most nodes. Zero for no limit.
@@ -145,7 +147,7 @@ func drawProfile(d dice) profile {
 	if p.expiringKeys > 0 && d.chance(0.7) {
 		p.driftPPM = min(p.driftPPM, crystalPPM)
 	}
-	p.askers = true
+	p.askers, p.refusals = true, d.seed%3 == 1
 	p.unsettle = sometimes(d, 0.5, 0.01, 0.1, 0.5)
 	p.loops = sometimes(d, 0.5, 2, 3)
 	if d.seed%MergingSeeds >= FirstLaggingSeed {
