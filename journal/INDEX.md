@@ -6,6 +6,7 @@ Written by `go run ./tools/journal`.
 - [A lost zone is waited for, and a growth goes on beside it](decisions/a-lost-zone.md)
 - [A planner for a million ranges, and moves that follow the CPU](decisions/a-planner-for-a-million.md)
 - [A planner that is short of CPU, and a million real ranges](decisions/a-planner-that-is-short-of-cpu.md)
+- [A refused connection ends support](decisions/a-refusal-ends-support.md)
 - [A watch outlives its leader, by the log](decisions/a-watch-outlives-its-leader.md)
 - [Admission control: credits](decisions/admission.md)
 - [A backup is one instant](decisions/backup-of-one-instant.md)
