@@ -71,3 +71,6 @@ func millis(d time.Duration) int { return int((d + time.Millisecond - 1) / time.
 // One idle thread of the runtime watches all sockets and timers. It runs the goroutine that it wakes itself, and calls no other to
 // take over the watch. Clients' requests would lie unread for up to 10 ms, however many cores are idle.
 func LeaveWatch() { runtime.Gosched() }
+
+// Nap returns after d, which should be a few milliseconds at most, since the goroutine keeps its processor. It may return early.
+func Nap(d time.Duration) { awaitInput(-1, d) }

@@ -151,7 +151,7 @@ func TestSendsWritesEveryConnectionHoweverMany(t *testing.T) {
 		if len(sends.due) != n {
 			t.Fatalf("%d sends are due for %d connections", len(sends.due), n)
 		}
-		sends.Offer()
+		sends.Offer(true)
 		for _, w := range waiters {
 			if resp := <-w; resp.Code != wire.OK {
 				t.Fatalf("got %+v", resp)

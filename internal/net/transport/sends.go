@@ -9,6 +9,9 @@ const (
 	// Up to inlineSends cost their caller less than it would to wait for another thread.
 	inlineSends = 8
 
+	// A loop that has time until its next beat makes up to unhurriedSends, and so wakes no thread.
+	unhurriedSends = 64
+
 	// Beyond that, each goroutine makes this many, so that they go side by side.
 	sendsPerGoroutine = 32
 )
@@ -31,15 +34,19 @@ func (s *Sends) add(o *outbox) {
 	}
 }
 
-// Offer sends the answers. It never blocks, and leaves all but a few sends to other goroutines.
-func (s *Sends) Offer() {
-	var few [inlineSends]*outbox
+// Offer sends the answers. It never blocks. A caller in a hurry leaves all but a few sends to other goroutines.
+func (s *Sends) Offer(hurried bool) {
+	var room [unhurriedSends]*outbox
 	var many []*outbox
+	few := room[:]
+	if hurried {
+		few = room[:inlineSends]
+	}
 	s.mu.Lock()
 	for _, o := range s.due {
 		o.listed.CompareAndSwap(s, nil)
 	}
-	n := copy(few[:], s.due)
+	n := copy(few, s.due)
 	if n < len(s.due) {
 		n, many = 0, slices.Clone(s.due)
 	}

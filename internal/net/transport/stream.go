@@ -13,6 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/rawio"
 )
 
 // streamWindow is how many bytes of a stream may be on their way or unread. So a stream
@@ -55,6 +56,7 @@ type stream struct {
 	flags              uint8  // For the next frame.
 	gather             func() // See gatherWith.
 	asker              *Conn  // See answerTo.
+	loan               *loan  // While the loops serve its requests.
 	due                bool
 	closed             bool
 }
@@ -155,10 +157,13 @@ func (s *stream) receive(flags uint8, credit int, data []byte) (unread int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.input, s.credit, s.closed = append(s.input, data...), s.credit+credit, s.closed || flags&streamCloses != 0
-	if s.asker == nil || s.closed {
-		s.readable.Broadcast()
-		s.peers.wokeReader.Store(true)
-	} else if p := s.peers; len(data) > 0 {
+	switch p := s.peers; {
+	case s.closed || s.asker == nil && s.loan == nil:
+		s.wakeReader()
+	case len(data) == 0:
+	case s.loan != nil:
+		s.loan.list()
+	default:
 		p.mu.Lock()
 		p.answered = append(p.answered, s.asker)
 		p.mu.Unlock()
@@ -179,7 +184,7 @@ func (s *stream) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	s.readable.Broadcast()
+	s.wakeReader()
 	s.writable.Broadcast()
 }
 
@@ -280,6 +285,9 @@ func (s *stream) Read(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.input) == 0 && !s.closed {
+		if s.loan != nil {
+			return 0, rawio.ErrWouldBlock
+		}
 		s.readable.Wait()
 	}
 	if len(s.input) == 0 {

@@ -95,5 +95,30 @@ func (s *stream) awaitClose() {
 	}
 }
 
-// WokeReader reports whether a goroutine has been woken to read a stream's requests since the last call.
-func (p *Peers) WokeReader() bool { return p.wokeReader.Load() && p.wokeReader.Swap(false) }
+// wakeReader wakes the stream's own goroutine. mu must be held.
+func (s *stream) wakeReader() {
+	s.readable.Broadcast()
+	if s.loan != nil {
+		s.loan.back.Raise()
+	}
+}
+
+func (s *stream) lend(l *loan) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		s.loan = l
+	}
+	return !s.closed
+}
+
+// Reclaim implements lendable.
+func (s *stream) Reclaim() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeReader()
+	s.loan = nil
+}
+
+// Readable implements lendable.
+func (*stream) Readable() {}

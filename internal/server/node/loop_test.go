@@ -59,9 +59,8 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 
 type noPeers struct{}
 
-func (noPeers) Read(int)         {}
-func (noPeers) Flush() bool      { return true }
-func (noPeers) WokeReader() bool { return false }
+func (noPeers) Read(int)    {}
+func (noPeers) Flush() bool { return true }
 
 func newTestLoop(t *testing.T, s interface {
 	protocol
