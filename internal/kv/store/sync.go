@@ -24,6 +24,8 @@ type inFlight struct {
 	reading atomic.Int32 // Read jobs in flight.
 	readAt  atomic.Int64 // A clock.Time: when no read was in flight, or a read last ended. Zero means just now.
 
+	beating atomic.Bool // See SetBeating.
+
 	mu           sync.Mutex    // What runs alone need not hold it.
 	syncingSince clock.Time    // Zero unless a sync is in flight.
 	syncedAt     clock.Time    // When the last sync began.
@@ -71,6 +73,9 @@ func (d *inFlight) syncTime(now clock.Time) time.Duration {
 	return max(d.lastSync, now.Sub(d.syncingSince))
 }
 
+// SetBeating says whether turns come at fixed times. Those then take the place of the gap. Any goroutine may call it.
+func (s *Store) SetBeating(beating bool) { s.disk.beating.Store(beating) }
+
 // groupCommit starts a sync if replicas wait for one, or anyway, unless a gap has to pass first.
 // It returns when that ends, if they do. What arrives during one sync, or in the gap after it, shares the next.
 func (s *Store) groupCommit(now clock.Time, anyway bool) clock.Time {
@@ -80,7 +85,7 @@ func (s *Store) groupCommit(now clock.Time, anyway bool) clock.Time {
 	for _, sh := range s.shards {
 		waiters += int(sh.summary.waiters.Load())
 	}
-	if waiters > 0 && now < d.nextSyncAt {
+	if waiters > 0 && now < d.nextSyncAt && !d.beating.Load() {
 		return d.nextSyncAt
 	}
 	if anyway || waiters > 0 {

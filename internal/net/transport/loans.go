@@ -47,10 +47,13 @@ type Loans struct {
 
 // Want takes effect at each connection's next frame.
 func (ls *Loans) Want(l Lending) {
-	if ls.wanted.Load() != uint32(l) {
+	if ls.Wanted() != l {
 		ls.wanted.Store(uint32(l))
 	}
 }
+
+// Wanted returns what Want was last given.
+func (ls *Loans) Wanted() Lending { return Lending(ls.wanted.Load()) }
 
 // Recall gives all sockets back at once. Any goroutine may call it.
 func (ls *Loans) Recall() {
@@ -59,13 +62,6 @@ func (ls *Loans) Recall() {
 	for _, l := range ls.sockets {
 		l.back.Raise()
 	}
-}
-
-// Sockets returns how many are lent.
-func (ls *Loans) Sockets() int {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	return len(ls.sockets)
 }
 
 // Serve serves the streams that have input, and the sockets among the descriptors that the Poller has reported. It never waits.
@@ -132,7 +128,7 @@ func (l *loan) init(ls *Loans, c *servedConn, source io.Reader) {
 	l.loans, l.conn, l.back = ls, c, wake.NewSignal()
 }
 
-func (l *loan) wanted() bool { return l.loans != nil && Lending(l.loans.wanted.Load()) >= l.needs }
+func (l *loan) wanted() bool { return l.loans != nil && l.loans.Wanted() >= l.needs }
 
 // Add implements rawio.Watcher.
 func (l *loan) Add(fd int) error {

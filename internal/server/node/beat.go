@@ -1,53 +1,84 @@
 package node
 
 import (
-	"fmt"
-	"os"
-	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"github.com/drover-kv/drover/internal/net/transport"
 )
 
-var trialSettings = strings.Split(os.Getenv("DROVER_TRIAL"), ",")
+const (
+	// A beat lasts for this part of a round trip between loops. One that would be under shortestBeat saves too little.
+	beatsPerTrip              = 4
+	shortestBeat, longestBeat = 750 * time.Microsecond, 4 * time.Millisecond
 
+	// It is kept only if so many of peers' messages gather in it. That takes over 30 writes in flight, so a few callers who wait never meet one.
+	messagesWorthABeat = 16
+
+	// It is chosen anew after each beatLook.
+	beatLook = 50 * time.Millisecond
+
+	// Each probe moves the usual round trip by one part in tripSteps.
+	tripSteps = 32
+
+	// A loop that is in time for under one beat in leastInTime serves no sockets of clients for crowdedPause.
+	leastInTime  = 4
+	crowdedPause = time.Second
+)
+
+// A beat has a node make its rounds at fixed times, with one send on each connection. Nothing wakes the loop in between.
+// Much of a request's cost is that of wake-ups and packets, which it then shares with many others.
+//
+// But a write waits for about three beats. So the length follows the time that a probe takes to a peer's loop and back, which is
+// long where packets are dear or CPU is short. A node with near peers and CPU to spare keeps none. See journal/decisions/the-beat.md.
 type beat struct {
-	length atomic.Int64
-	gap    atomic.Int64
-	writes atomic.Int64
-	slot   int64
-	cpu    time.Duration
-	rounds int
-	worked time.Duration
-	lends  transport.Lending
-	sw     int64
+	fixed time.Duration // See Platform.Beat.
+
+	length   atomic.Int64 // A time.Duration. Zero for none.
+	trip     atomic.Int64 // A time.Duration: about the median of recent probes.
+	messages atomic.Int64 // In this look.
+
+	// For the first loop only.
+	since          time.Duration // When this look began. See sinceStart.
+	rounds, inTime int
+	crowdedUntil   time.Duration
 }
 
+// Length returns zero while there is no beat. Any goroutine may call it.
 func (b *beat) Length() time.Duration { return time.Duration(b.length.Load()) }
 
-func (b *beat) after(began, took time.Duration) transport.Lending {
-	b.rounds++
-	b.worked += took
-	now := time.Now().Unix()
-	if now != b.slot {
-		var ru syscall.Rusage
-		_ = syscall.Getrusage(0, &ru)
-		cpu := time.Duration(ru.Utime.Nano() + ru.Stime.Nano())
-		writes := b.writes.Swap(0)
-		n := int64(len(trialSettings))
-		if writes > 500 {
-			fmt.Fprintf(os.Stderr, "TRIAL %d %s %d %d %d %d %d\n", b.slot, trialSettings[b.slot/2%n], (cpu - b.cpu).Microseconds(), b.rounds, b.worked.Microseconds(), writes, ru.Nvcsw-b.sw)
-		}
-		b.slot, b.cpu, b.rounds, b.worked, b.sw = now, cpu, 0, 0, ru.Nvcsw
-		var us, lends, gap int64
-		if writes > 500 {
-			_, _ = fmt.Sscanf(trialSettings[now/2%n], "%d/%d/%d", &us, &lends, &gap)
-		}
-		b.length.Store(us * 1000)
-		b.gap.Store(gap)
-		b.lends = transport.Lending(lends)
+// hearProbe takes the round trip of one. It steps towards that, so that a stall or one distant peer counts for little.
+func (b *beat) hearProbe(took time.Duration) {
+	usual := max(time.Duration(b.trip.Load()), shortestBeat)
+	if took > usual {
+		usual = min(usual+usual/tripSteps, beatsPerTrip*longestBeat)
+	} else {
+		usual -= usual / (tripSteps + 1)
 	}
-	return b.lends
+	b.trip.Store(int64(usual))
+}
+
+// after follows each round of the first loop. It reports whether that has time to serve clients' sockets.
+func (b *beat) after(began, took time.Duration) (serves bool) {
+	b.rounds++
+	if took < b.Length() {
+		b.inTime++
+	}
+	if span := began - b.since; span >= beatLook {
+		if b.Length() != 0 && leastInTime*b.inTime < b.rounds {
+			b.crowdedUntil = began + crowdedPause
+		}
+		b.length.Store(int64(b.choose(b.messages.Swap(0), span)))
+		b.since, b.rounds, b.inTime = began, 0, 0
+	}
+	return b.Length() != 0 && began >= b.crowdedUntil
+}
+
+func (b *beat) choose(messages int64, span time.Duration) time.Duration {
+	length := time.Duration(b.trip.Load()) / beatsPerTrip
+	switch {
+	case b.fixed != 0:
+		return max(b.fixed, 0)
+	case length < shortestBeat || time.Duration(messages)*length < messagesWorthABeat*span:
+		return 0
+	}
+	return length
 }

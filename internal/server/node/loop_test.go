@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -83,6 +84,7 @@ type idleStore struct {
 }
 
 func (*idleStore) Submit(*wire.Request, func(wire.Response)) {}
+func (*idleStore) SetBeating(bool)                           {}
 func (*idleStore) Backlog() int                              { return 0 }
 func (s *idleStore) Post(f func())                           { s.posted.Store(&f) }
 
@@ -241,4 +243,50 @@ func TestOnlyTheSyncEndsARest(t *testing.T) {
 	if !raised() {
 		t.Fatal("the end of the sync woke nobody")
 	}
+}
+
+func TestNothingWakesALoopBetweenItsBeats(t *testing.T) {
+	s := new(idleStore)
+	l := newTestLoop(t, s)
+	l.beat.fixed = longestBeat
+	stop := runLoop(t, l)
+	for l.beat.Length() == 0 {
+		l.wake()
+		time.Sleep(time.Millisecond)
+	}
+	const posts = 20
+	began := time.Now()
+	for range posts {
+		ran := make(chan struct{})
+		l.post(func() { close(ran) })
+		<-ran
+	}
+	if took := time.Since(began); took < posts/2*longestBeat {
+		t.Errorf("%d posts, each after the last, took only %v", posts, took)
+	}
+	stop()
+	if l.clients.Wanted() != transport.LendNothing {
+		t.Error("a loop that has ended still wants connections")
+	}
+}
+
+// If it went on wanting them, this would hang.
+func TestALoopThatIsHeldUpGivesUpClientsSockets(t *testing.T) {
+	l := newTestLoop(t, new(idleStore))
+	l.beat.fixed = shortestBeat
+	gaveUp := make(chan struct{})
+	holdUp := sync.OnceFunc(func() {
+		for l.clients.Wanted() == transport.LendSockets {
+			time.Sleep(time.Millisecond)
+		}
+		close(gaveUp)
+	})
+	l.turns[0] = func() clock.Time {
+		if l.clients.Wanted() == transport.LendSockets {
+			holdUp()
+		}
+		return 0
+	}
+	defer runLoop(t, l)()
+	<-gaveUp
 }

@@ -44,6 +44,10 @@ type Platform struct {
 
 	// MaxPinnedBytes is how much log one move may keep, or zero for the usual amount.
 	MaxPinnedBytes int64
+
+	// Beat is the time between the loop's rounds, whatever its load. Zero leaves that to the node, and a negative one means no beat.
+	// One of 1 ms saves a quarter of the CPU on a fast network too, but doubles the time of a write there. See journal/decisions/the-beat.md.
+	Beat time.Duration
 }
 
 func (p Platform) today() clock.Date {

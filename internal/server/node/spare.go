@@ -26,8 +26,8 @@ type spares struct {
 	room    atomic.Int32  // How many loops the process has cores for.
 	working atomic.Int32  // Spares that are in a round.
 
-	firstBusy atomic.Bool
-	began     atomic.Int64 // When the latest round did. See sinceStart.
+	firstBusy atomic.Bool  // It is in a round, or keeps a beat.
+	began     atomic.Int64 // When the latest round did, or when the next beat is due. See sinceStart.
 }
 
 // call wakes a spare, if one is due and free. It never blocks.
