@@ -23,7 +23,7 @@ func chaosCommand() *cobra.Command {
 		timeout              time.Duration
 	)
 	cmd := &cobra.Command{
-		Use:     "chaos [--seed N] [--for T]",
+		Use:     "chaos [--seed N] [--for T] [-- NODE FLAGS]",
 		GroupID: groupTest,
 		Short:   "Break a local cluster under load, and check every promise",
 		Long: `Break a local cluster under load, and check every promise.
@@ -42,8 +42,14 @@ is upgraded to this one, taken back, upgraded again, and then the upgrade is fin
 A run that fails leaves its history, its logs and pictures in a directory.
 --recheck judges such a history again, and runs nothing.`,
 		Example: "  drover-lab chaos --for 10m\n  drover-lab chaos --seed 7 --faults pause,one-way\n  drover-lab chaos --upgrade-from 0.4.0",
-		Args:    cli.ArgCount(0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.ArgsLenAtDash() == 0 {
+				return nil
+			}
+			return cli.ArgCount(0)(cmd, args)
+		},
+		RunE: func(cmd *cobra.Command, nodeFlags []string) error {
+			opts.Flags = nodeFlags
 			if recheck != "" {
 				return recheckChaos(recheck, timeout)
 			}

@@ -18,7 +18,7 @@ const (
 	maxPieces = 256
 )
 
-// ErrWouldBlock is what a read of a Socket, or of a lent Conn, returns when it has no input. It is a temporary
+// ErrWouldBlock is what a read of a Socket returns when it has no input. It is a temporary
 // net.Error, so a tls.Conn on top of the Socket keeps its place and can be read again.
 var ErrWouldBlock error = syscall.EAGAIN
 
@@ -37,12 +37,15 @@ type Socket struct {
 // Detach takes the connection away from the runtime. From then on c's Read and Write are
 // the Socket's, and only closing the Socket ends the connection. No call may be in progress.
 func (c *Conn) Detach() (*Socket, error) {
-	fd, err := duplicate(&c.raw)
-	if err != nil {
+	s := new(Socket)
+	var dupErr error
+	if err := c.raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
 		return nil, err
 	}
-	_ = c.Close() // It fails only if it has been closed meanwhile.
-	s := &Socket{fd: fd}
+	if dupErr != nil {
+		return nil, os.NewSyscallError("fcntl", dupErr)
+	}
+	_ = c.TCPConn.Close() // It fails only if it has been closed meanwhile.
 	c.detached = s
 	return s, nil
 }

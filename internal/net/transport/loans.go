@@ -2,71 +2,34 @@ package transport
 
 import (
 	"errors"
-	"io"
 	"sync"
-	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wake"
-	"github.com/drover-kv/drover/internal/net/poll"
 	"github.com/drover-kv/drover/internal/net/rawio"
 )
 
-// roundItems is how many of clients' items a round serves. Whatever else has arrived goes to the connections' own goroutines.
+// roundItems is how many of streams' items a round serves. Whatever else has arrived goes to their own goroutines.
 const roundItems = 512
 
-// errMayWait stops a loop before anything that could hold it up. The connection's own goroutine goes on from there.
+// errMayWait stops a loop before anything that could hold it up. The stream's own goroutine goes on from there.
 var errMayWait = errors.New("this is not for a loop to do")
 
-// A Lending says which of clients' connections the loops have time to serve.
-type Lending uint32
-
-// Each of these includes the one before.
-const (
-	LendNothing Lending = iota
-	LendStreams         // Those within peers' connections, whose input a loop has read anyway.
-	LendSockets
-)
-
-// Loans are the clients' connections that a node's loops serve in their rounds. Their input then wakes no thread,
-// and all answers of a round share one send. See journal/decisions/the-beat.md.
+// Loans are the streams whose requests a node's loops serve in their rounds. A loop has read their input anyway, and sends
+// their answers, so a goroutine in between would only cost a wake-up and a round. See journal/decisions/the-beat.md.
 //
-// A connection's goroutine lends it between two frames, and sleeps until it comes back. A loop runs the same code for it, but
-// gives it back before anything that may wait: the rest of a frame, memory, a turn, a lookup, or a client that does not read.
+// A stream's goroutine lends it between two frames, and sleeps until it comes back. A loop runs the same code for it, but
+// gives it back before anything that may wait: the rest of a frame, memory, a turn, a lookup, or an asker that does not read.
 type Loans struct {
-	Poller *poll.Poller // The loops'.
-	Sends  *Sends       // The loops offer these at the end of each round.
-	Wake   func()       // Has a loop make a round.
+	Wake func() // Has a loop make a round.
 
-	wanted atomic.Uint32 // A Lending.
-
-	mu      sync.Mutex
-	sockets map[int]*loan // By descriptor.
-	due     []*loan       // They may have input that the poller cannot see.
+	mu  sync.Mutex
+	due []*loan
 }
 
-// Want takes effect at each connection's next frame.
-func (ls *Loans) Want(l Lending) {
-	if ls.Wanted() != l {
-		ls.wanted.Store(uint32(l))
-	}
-}
-
-// Wanted returns what Want was last given.
-func (ls *Loans) Wanted() Lending { return Lending(ls.wanted.Load()) }
-
-// Recall gives all sockets back at once. Any goroutine may call it.
-func (ls *Loans) Recall() {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	for _, l := range ls.sockets {
-		l.back.Raise()
-	}
-}
-
-// Serve serves the streams that have input, and the sockets among the descriptors that the Poller has reported. It never waits.
-func (ls *Loans) Serve(readable []int) {
-	var few [64]*loan
+// Serve serves the streams that have input. It never waits.
+func (ls *Loans) Serve() {
+	var few [32]*loan
 	ls.mu.Lock()
 	due := append(few[:0], ls.due...)
 	for _, l := range due {
@@ -74,11 +37,6 @@ func (ls *Loans) Serve(readable []int) {
 	}
 	clear(ls.due)
 	ls.due = ls.due[:0]
-	for _, fd := range readable {
-		if l := ls.sockets[fd]; l != nil {
-			due = append(due, l)
-		}
-	}
 	ls.mu.Unlock()
 	items := roundItems
 	for _, l := range due {
@@ -86,23 +44,11 @@ func (ls *Loans) Serve(readable []int) {
 	}
 }
 
-// A lendable is a rawio.Conn or a stream.
-type lendable interface {
-	lend(*loan) bool
-	Reclaim()
-	Readable()
-}
-
-type lendableSocket struct{ *rawio.Conn }
-
-func (s lendableSocket) lend(l *loan) bool { return s.Lend(l) }
-
 // A loan is a connection's part in Loans.
 type loan struct {
 	loans  *Loans // Nil if it cannot be lent.
 	conn   *servedConn
-	source lendable
-	needs  Lending
+	stream *stream
 	back   wake.Signal
 	listed bool // In loans.due, whose lock guards this.
 
@@ -114,45 +60,6 @@ type loan struct {
 	// A frame that a loop has begun.
 	frame *requestFrame
 	rest  codec.Reader
-}
-
-func (l *loan) init(ls *Loans, c *servedConn, source io.Reader) {
-	switch source := source.(type) {
-	case *rawio.Conn:
-		l.source, l.needs = lendableSocket{source}, LendSockets
-	case *stream:
-		l.source, l.needs = source, LendStreams
-	default:
-		return
-	}
-	l.loans, l.conn, l.back = ls, c, wake.NewSignal()
-}
-
-func (l *loan) wanted() bool { return l.loans != nil && l.loans.Wanted() >= l.needs }
-
-// Add implements rawio.Watcher.
-func (l *loan) Add(fd int) error {
-	ls := l.loans
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if err := ls.Poller.Add(fd); err != nil {
-		return err
-	}
-	if ls.sockets == nil {
-		ls.sockets = map[int]*loan{}
-	}
-	ls.sockets[fd] = l
-	return nil
-}
-
-// Remove implements rawio.Watcher.
-func (l *loan) Remove(fd int) {
-	ls := l.loans
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	ls.Poller.Remove(fd)
-	delete(ls.sockets, fd)
-	l.back.Raise()
 }
 
 // list has a round serve l soon.
@@ -169,16 +76,15 @@ func (l *loan) list() {
 	}
 }
 
-// last lends the connection, and returns when it has come back. It reports whether it has then finished a frame that a loop had begun.
+// last lends the stream, and returns when it has come back. It reports whether it has then finished a frame that a loop had begun.
 func (l *loan) last() (finished bool, err error) {
 	l.mu.Lock()
-	l.active = l.source.lend(l)
+	l.active = l.stream.lend(l)
 	lent := l.active
 	l.mu.Unlock()
 	if !lent {
 		return false, nil
 	}
-	l.list() // TLS, or a stream, may hold input.
 	<-l.back
 	l.mu.Lock()
 	l.end()
@@ -199,7 +105,7 @@ func (l *loan) last() (finished bool, err error) {
 func (l *loan) end() {
 	if l.active {
 		l.active = false
-		l.source.Reclaim()
+		l.stream.reclaim()
 	}
 }
 
@@ -213,15 +119,13 @@ func (l *loan) serve(items int) (left int) {
 	if !l.active {
 		return items
 	}
-	c := l.conn
 	l.items = items
-	l.source.Readable()
 	err := l.serveFrames()
-	if c.answered {
-		c.answered = false
-		l.loans.Sends.add(c.out)
+	if l.conn.answered {
+		l.conn.answered = false
+		l.stream.scheduleSend()
 	}
-	if !errors.Is(err, rawio.ErrWouldBlock) {
+	if err != rawio.ErrWouldBlock {
 		l.ended = err
 		l.end()
 	}
@@ -234,7 +138,7 @@ func (l *loan) serveFrames() error {
 		if _, err := c.in.Peek(1); err != nil {
 			return err
 		}
-		if !l.wanted() || !c.hasNextFrame() || c.out.queuedBytes() >= fullFrameBytes {
+		if !c.hasNextFrame() || c.out.queuedBytes() >= fullFrameBytes {
 			return errMayWait
 		}
 		if err := c.serveFrame(); err != nil {
@@ -243,8 +147,33 @@ func (l *loan) serveFrames() error {
 	}
 }
 
-// leaves counts an item that a loop has come to, and reports whether it must leave that to the connection's goroutine.
+// leaves counts an item that a loop has come to, and reports whether it must leave that to the stream's goroutine.
 func (l *loan) leaves(kind itemKind) bool {
 	l.items--
 	return l.items < 0 || kind == itemLocate || kind == itemLeads
+}
+
+// lend has Read return rawio.ErrWouldBlock where it would wait. It does nothing, and reports false, if it would not wait now.
+func (s *stream) lend(l *loan) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed && len(s.input) == 0 {
+		s.loan = l
+	}
+	return s.loan != nil
+}
+
+func (s *stream) reclaim() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeReader()
+	s.loan = nil
+}
+
+// wakeReader wakes the stream's own goroutine. mu must be held.
+func (s *stream) wakeReader() {
+	s.readable.Broadcast()
+	if s.loan != nil {
+		s.loan.back.Raise()
+	}
 }

@@ -3,9 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"runtime/debug"
 	"strings"
@@ -16,14 +14,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/quota"
 )
-
-// A lender is a node whose loop wants all connections. A test hangs if that loop ever waits for one of them.
-type lender struct {
-	*testNode
-	peer *testNode
-	tls  *tls.Config
-}
 
 func onALoop() bool { return bytes.Contains(debug.Stack(), []byte("(*Loans).Serve")) }
 
@@ -50,29 +42,14 @@ func (h teller) Locate(ctx context.Context, q wire.Locate) wire.Located {
 	return echo.Locate(ctx, q)
 }
 
-func startLender(t *testing.T, config *tls.Config) *lender {
-	one, two := startSteadyPair(t, config)
+// startLender returns a node whose loop serves streams, and its peer. A test hangs if that loop ever waits for one.
+func startLender(t *testing.T) (lender, peer *testNode) {
+	lender, peer = startSteadyPair(t, nil)
 	sessions := func(req *wire.Request) (time.Duration, int) {
 		return map[string]time.Duration{"stuck": time.Hour}[string(req.Key)], 1
 	}
-	one.server.Activate(Services{Self: one.cfg.Self, Peers: one.Peers, Clients: teller{t}, Loans: &one.loans, Room: Room{Sessions: sessions}})
-	one.loans.Want(LendSockets)
-	return &lender{one, two, config}
-}
-
-func (l *lender) connect(t *testing.T) *Conn {
-	c, err := patientDialer.DialFrom(t.Context(), 0, l.server.listener.Addr().String(), l.tls, Identity{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(c.Close)
-	return c
-}
-
-func (l *lender) lentSockets() int {
-	l.loans.mu.Lock()
-	defer l.loans.mu.Unlock()
-	return len(l.loans.sockets)
+	lender.server.Activate(Services{Self: lender.cfg.Self, Peers: lender.Peers, Clients: teller{t}, Loans: &lender.loans, Room: Room{Sessions: sessions}})
+	return lender, peer
 }
 
 // awaitLoan returns once a loop has served c.
@@ -85,17 +62,24 @@ func awaitLoan(t *testing.T, c *Conn) {
 	}
 }
 
-// connectRaw returns a lent connection that has no client behind it.
-func (l *lender) connectRaw(t *testing.T) net.Conn {
-	conn, _, err := patientDialer.dial(t.Context(), l.server.listener.Addr().String(), nil, wire.Hello{Lane: wire.LaneClient}, "")
-	if err != nil {
-		t.Fatal(err)
+// dialRaw returns the near end of a stream that is lent and has no client behind it, and a function that says whether it still is.
+func dialRaw(t *testing.T, lender *testNode) (near *stream, isLent func() bool) {
+	near, far := lender.newStream(), lender.newStream()
+	near.twin, far.twin = far, near
+	server := lender.server
+	server.start(far, server.quota.AdmitPeer(far), func(conn net.Conn, account *quota.Account) {
+		_ = serveClient(server.ctx, conn, account, server.services.Load())
+	})
+	isLent = func() bool {
+		far.mu.Lock()
+		defer far.mu.Unlock()
+		return far.loan != nil
 	}
-	t.Cleanup(func() { conn.Close() })
-	for before := l.lentSockets(); l.lentSockets() == before; time.Sleep(time.Millisecond) {
-		conn.Write(frameOf(wire.Request{Op: wire.Get, Key: []byte("k")}))
+	near.Write(frameOf(wire.Request{Op: wire.Get, Key: []byte("k")}))
+	for !isLent() {
+		time.Sleep(time.Millisecond)
 	}
-	return conn
+	return near, isLent
 }
 
 func frameOf(requests ...wire.Request) []byte {
@@ -109,47 +93,29 @@ func frameOf(requests ...wire.Request) []byte {
 	return f.buf
 }
 
+// Frames of many sizes, and lookups, have the streams pass to and fro.
 func TestEveryAnswerIsRightWhileLoansComeAndGo(t *testing.T) {
-	for _, config := range []*tls.Config{nil, newAuthority(t).config("n", roleNode)} {
-		l := startLender(t, config)
-		var callers sync.WaitGroup
-		for _, c := range []*Conn{l.connect(t), dialPeer(t, l.peer), dialSelf(t, l.testNode)} {
-			awaitLoan(t, c)
-			for i := range 2 * roundItems / 16 {
-				callers.Go(func() {
-					for j := range 20 {
-						eventualRoundTrip(t, c, fmt.Sprint(i, j, strings.Repeat("k", i*j*j/8)))
-					}
-				})
-			}
+	lender, peer := startLender(t)
+	var callers sync.WaitGroup
+	for _, c := range []*Conn{dialPeer(t, peer), dialSelf(t, lender)} {
+		awaitLoan(t, c)
+		for i := range 64 {
 			callers.Go(func() {
-				for range 20 {
-					_, _ = c.Locate(t.Context(), wire.Locate{Limit: 1}) // On a busy machine the node may seem silent.
+				for j := range 20 {
+					eventualRoundTrip(t, c, fmt.Sprint(i, j, strings.Repeat("k", i*j*j/8)))
 				}
 			})
 		}
-		done := make(chan struct{})
-		go func() { callers.Wait(); close(done) }()
-		for i, ticks := 0, time.Tick(3*time.Millisecond); !isClosed(done); i++ {
-			<-ticks
-			l.loans.Want([]Lending{LendSockets, LendSockets, LendStreams, LendSockets, LendNothing}[i%5])
-			if i%7 == 0 {
-				l.loans.Recall()
+		callers.Go(func() {
+			for range 20 {
+				_, _ = c.Locate(t.Context(), wire.Locate{Limit: 1}) // On a busy machine the node may seem silent.
 			}
-		}
+		})
 	}
+	callers.Wait()
 }
 
-func isClosed(c chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
-
-func TestNoClientHoldsUpALoop(t *testing.T) {
+func TestNoStreamHoldsUpALoop(t *testing.T) {
 	long := wire.Request{Op: wire.Get, Key: []byte("long")}
 	for name, input := range map[string][]byte{
 		"half a header":        frameOf(long)[:headerBytes/2],
@@ -159,19 +125,21 @@ func TestNoClientHoldsUpALoop(t *testing.T) {
 		"a bad frame":          append(frameOf(long)[:headerBytes], make([]byte, 100)...),
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := startLender(t, nil)
-			l.connectRaw(t).Write(input)
-			for l.lentSockets() > 0 {
+			lender, peer := startLender(t)
+			near, isLent := dialRaw(t, lender)
+			near.Write(input)
+			for isLent() {
 				time.Sleep(time.Millisecond)
 			}
-			awaitLoan(t, l.connect(t))
+			awaitLoan(t, dialPeer(t, peer))
 		})
 	}
 }
 
 func TestARoundLeavesWhatIsBeyondItsBudget(t *testing.T) {
-	l := startLender(t, nil)
-	conn, where := l.connectRaw(t), make([]wire.Request, roundItems+10)
+	lender, _ := startLender(t)
+	conn, _ := dialRaw(t, lender)
+	where := make([]wire.Request, roundItems+10)
 	for i := range where {
 		where[i] = wire.Request{Op: wire.Get, Key: []byte("where")}
 	}
@@ -188,24 +156,4 @@ func TestARoundLeavesWhatIsBeyondItsBudget(t *testing.T) {
 	if count("true") > roundItems {
 		t.Errorf("a loop has served %d requests of one frame", count("true"))
 	}
-}
-
-func TestALoopThatIsHeldUpKeepsNoSocketFromBeingRecalledOrClosed(t *testing.T) {
-	l := startLender(t, nil)
-	recalled, closed := l.connect(t), l.connectRaw(t)
-	awaitLoan(t, recalled)
-	l.serving.Lock()
-	defer l.serving.Unlock()
-	l.loans.Want(LendStreams)
-	for ; l.lentSockets() > 0; time.Sleep(time.Millisecond) {
-		l.loans.Recall()
-	}
-	eventualRoundTrip(t, recalled, "k")
-
-	l.loans.Want(LendSockets)
-	for ; l.lentSockets() == 0; time.Sleep(time.Millisecond) {
-		closed.Write(frameOf(wire.Request{Op: wire.Get, Key: []byte("k")}))
-	}
-	l.server.TurnAwayClients(0)
-	_, _ = io.Copy(io.Discard, closed) // It ends, with a reset or without.
 }

@@ -31,9 +31,7 @@ type testNode struct {
 	unreachable      chan ranges.NodeID
 	stop             func()
 
-	loans   Loans
-	sends   Sends
-	serving sync.Mutex // Held while its loop serves those.
+	loans Loans
 
 	mu     sync.Mutex
 	posted []func()
@@ -66,7 +64,7 @@ func startNode(t *testing.T, id ranges.NodeID, server *Server, adjust func(*Peer
 		adjust(&cfg)
 	}
 	n.Peers = NewPeers(cfg)
-	n.loans.Poller, n.loans.Sends, n.loans.Wake = poller, &n.sends, cfg.Wake
+	n.loans.Wake = cfg.Wake
 	server.Activate(Services{Self: cfg.Self, Peers: n.Peers})
 	ctx, cancel := context.WithCancel(context.Background())
 	var loop sync.WaitGroup
@@ -104,15 +102,12 @@ func (n *testNode) find(peer *testNode) { n.peerAddr.Store(peer.server.listener.
 
 func (n *testNode) run(ctx context.Context, poller *poll.Poller) {
 	for ctx.Err() == nil {
-		readable := poller.Wait(time.Millisecond)
-		for _, fd := range readable {
+		for _, fd := range poller.Wait(time.Millisecond) {
 			if c := n.watched[fd]; c != nil && int32(c.link.lane) != n.unread.Load() {
 				n.Read(fd)
 			}
 		}
-		n.serving.Lock()
-		n.loans.Serve(readable)
-		n.serving.Unlock()
+		n.loans.Serve()
 		n.mu.Lock()
 		posted := n.posted
 		n.posted = nil
@@ -126,7 +121,6 @@ func (n *testNode) run(ctx context.Context, poller *poll.Poller) {
 			}
 		}
 		n.Flush()
-		n.sends.Offer(false)
 	}
 }
 

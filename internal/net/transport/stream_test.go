@@ -12,7 +12,7 @@ import (
 
 // serveStreams has n answer clients with handler.
 func (n *testNode) serveStreams(handler Handler) {
-	n.server.Activate(Services{Self: n.cfg.Self, Peers: n.Peers, Clients: handler})
+	n.server.Activate(Services{Self: n.cfg.Self, Peers: n.Peers, Clients: handler, Loans: &n.loans})
 }
 
 func dialPeer(t *testing.T, from *testNode) *Conn {

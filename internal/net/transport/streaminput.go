@@ -94,31 +94,3 @@ func (s *stream) awaitClose() {
 		s.readable.Wait()
 	}
 }
-
-// wakeReader wakes the stream's own goroutine. mu must be held.
-func (s *stream) wakeReader() {
-	s.readable.Broadcast()
-	if s.loan != nil {
-		s.loan.back.Raise()
-	}
-}
-
-func (s *stream) lend(l *loan) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.closed {
-		s.loan = l
-	}
-	return !s.closed
-}
-
-// Reclaim implements lendable.
-func (s *stream) Reclaim() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.wakeReader()
-	s.loan = nil
-}
-
-// Readable implements lendable.
-func (*stream) Readable() {}

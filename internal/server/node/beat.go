@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// A beat lasts for this part of a round trip between loops. One that would be under shortestBeat saves too little.
+	// A beat lasts for this part of a round trip between loops. One that would be under shortestBeat saves too little, and one over longestBeat costs too much.
 	beatsPerTrip              = 4
-	shortestBeat, longestBeat = 750 * time.Microsecond, 4 * time.Millisecond
+	shortestBeat, longestBeat = 750 * time.Microsecond, 2 * time.Millisecond
 
 	// It is kept only if so many of peers' messages gather in it. That takes over 30 writes in flight, so a few callers who wait never meet one.
 	messagesWorthABeat = 16
@@ -18,10 +18,6 @@ const (
 
 	// Each probe moves the usual round trip by one part in tripSteps.
 	tripSteps = 32
-
-	// A loop that is in time for under one beat in leastInTime serves no sockets of clients for crowdedPause.
-	leastInTime  = 4
-	crowdedPause = time.Second
 )
 
 // A beat has a node make its rounds at fixed times, with one send on each connection. Nothing wakes the loop in between.
@@ -36,10 +32,7 @@ type beat struct {
 	trip     atomic.Int64 // A time.Duration: about the median of recent probes.
 	messages atomic.Int64 // In this look.
 
-	// For the first loop only.
-	since          time.Duration // When this look began. See sinceStart.
-	rounds, inTime int
-	crowdedUntil   time.Duration
+	since time.Duration // When this look began, for the first loop only. See sinceStart.
 }
 
 // Length returns zero while there is no beat. Any goroutine may call it.
@@ -49,31 +42,24 @@ func (b *beat) Length() time.Duration { return time.Duration(b.length.Load()) }
 func (b *beat) hearProbe(took time.Duration) {
 	usual := max(time.Duration(b.trip.Load()), shortestBeat)
 	if took > usual {
-		usual = min(usual+usual/tripSteps, beatsPerTrip*longestBeat)
+		usual = min(usual+usual/tripSteps, 2*beatsPerTrip*longestBeat)
 	} else {
 		usual -= usual / (tripSteps + 1)
 	}
 	b.trip.Store(int64(usual))
 }
 
-// after follows each round of the first loop. It reports whether that has time to serve clients' sockets.
-func (b *beat) after(began, took time.Duration) (serves bool) {
-	b.rounds++
-	if took < b.Length() {
-		b.inTime++
-	}
+// after follows each round of the first loop, and returns Length.
+func (b *beat) after(began time.Duration) time.Duration {
 	if span := began - b.since; span >= beatLook {
-		if b.Length() != 0 && leastInTime*b.inTime < b.rounds {
-			b.crowdedUntil = began + crowdedPause
-		}
+		b.since = began
 		b.length.Store(int64(b.choose(b.messages.Swap(0), span)))
-		b.since, b.rounds, b.inTime = began, 0, 0
 	}
-	return b.Length() != 0 && began >= b.crowdedUntil
+	return b.Length()
 }
 
 func (b *beat) choose(messages int64, span time.Duration) time.Duration {
-	length := time.Duration(b.trip.Load()) / beatsPerTrip
+	length := min(time.Duration(b.trip.Load())/beatsPerTrip, longestBeat)
 	switch {
 	case b.fixed != 0:
 		return max(b.fixed, 0)

@@ -11,23 +11,21 @@ type beatScene struct {
 	now time.Duration
 }
 
-// run returns the last length, and whether the loop then served sockets.
-func (s *beatScene) run(trip time.Duration, busy float64, messagesPerS func(beat time.Duration) float64) (length time.Duration, serves bool) {
+// run returns the last length.
+func (s *beatScene) run(trip time.Duration, messagesPerS func(beat time.Duration) float64) time.Duration {
 	var messages, probes float64
 	for end := s.now + 3*time.Second; s.now < end; {
 		gap := max(s.Length(), roundEvery)
-		took := time.Duration(busy * float64(gap))
-		gap = max(gap, took)
 		for probes += 500 * gap.Seconds(); probes >= 1; probes-- {
 			s.hearProbe(trip + s.Length()*8/5)
 		}
 		for messages += messagesPerS(s.Length()) * gap.Seconds(); messages >= 1; messages-- {
 			s.messages.Add(1)
 		}
-		serves = s.after(s.now, took)
+		s.after(s.now)
 		s.now += gap
 	}
-	return s.Length(), serves
+	return s.Length()
 }
 
 func TestWhenANodeKeepsABeat(t *testing.T) {
@@ -40,22 +38,18 @@ func TestWhenANodeKeepsABeat(t *testing.T) {
 	for _, c := range []struct {
 		name        string
 		trip        time.Duration
-		busy        float64
 		load        func(time.Duration) float64
 		least, most time.Duration
-		serves      bool
 	}{
-		{"near peers", ms / 2, 0.7, steady, 0, 0, false},
-		{"dear packets", 5 * ms, 0.7, steady, 3 * ms / 2, 5 * ms / 2, true},
-		{"no time to spare", 5 * ms, 1.5, steady, 3 * ms / 2, 5 * ms / 2, false},
-		{"time again", 5 * ms, 0.7, steady, 3 * ms / 2, 5 * ms / 2, true},
-		{"near peers again", 3 * ms / 2, 0.7, steady, 0, 0, false},
-		{"another continent", 100 * ms, 0.7, steady, longestBeat, longestBeat, true},
-		{"16 callers who wait there", 100 * ms, 0.1, waiting(16, 100*ms), 0, 0, false},
-		{"16 who wait for dear packets", 5 * ms, 0.1, waiting(16, 5*ms), 0, 0, false},
+		{"near peers", ms / 2, steady, 0, 0},
+		{"dear packets", 7 * ms / 2, steady, 5 * ms / 4, 7 * ms / 4},
+		{"near peers again", 3 * ms / 2, steady, 0, 0},
+		{"another continent", 100 * ms, steady, longestBeat, longestBeat},
+		{"16 callers who wait there", 100 * ms, waiting(16, 100*ms), 0, 0},
+		{"16 who wait for dear packets", 5 * ms, waiting(16, 5*ms), 0, 0},
 	} {
-		if got, serves := s.run(c.trip, c.busy, c.load); got < c.least || got > c.most || serves != c.serves {
-			t.Errorf("with %s the beat is %v, want %v to %v; the loop serves sockets: %v", c.name, got, c.least, c.most, serves)
+		if got := s.run(c.trip, c.load); got < c.least || got > c.most {
+			t.Errorf("with %s the beat is %v, want %v to %v", c.name, got, c.least, c.most)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -265,28 +264,4 @@ func TestNothingWakesALoopBetweenItsBeats(t *testing.T) {
 		t.Errorf("%d posts, each after the last, took only %v", posts, took)
 	}
 	stop()
-	if l.clients.Wanted() != transport.LendNothing {
-		t.Error("a loop that has ended still wants connections")
-	}
-}
-
-// If it went on wanting them, this would hang.
-func TestALoopThatIsHeldUpGivesUpClientsSockets(t *testing.T) {
-	l := newTestLoop(t, new(idleStore))
-	l.beat.fixed = shortestBeat
-	gaveUp := make(chan struct{})
-	holdUp := sync.OnceFunc(func() {
-		for l.clients.Wanted() == transport.LendSockets {
-			time.Sleep(time.Millisecond)
-		}
-		close(gaveUp)
-	})
-	l.turns[0] = func() clock.Time {
-		if l.clients.Wanted() == transport.LendSockets {
-			holdUp()
-		}
-		return 0
-	}
-	defer runLoop(t, l)()
-	<-gaveUp
 }

@@ -46,7 +46,7 @@ type Platform struct {
 	MaxPinnedBytes int64
 
 	// Beat is the time between the loop's rounds, whatever its load. Zero leaves that to the node, and a negative one means no beat.
-	// One of 1 ms saves a quarter of the CPU on a fast network too, but doubles the time of a write there. See journal/decisions/the-beat.md.
+	// One of 1 ms saves a tenth of the CPU on a fast network too, but adds 2 to 3 ms to a write. See journal/decisions/the-beat.md.
 	Beat time.Duration
 }
 
