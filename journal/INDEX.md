@@ -128,6 +128,7 @@ Written by `go run ./tools/journal`.
 - [A write carries a time on its range's clock](decisions/stamps.md)
 - [The cost of being awake](decisions/staying-awake.md)
 - [A steady path around the Raft library](decisions/steady-path.md)
+- [A beat where peers are slow to answer](decisions/the-beat.md)
 - [The load generator makes no garbage, and says when it is the limit](decisions/the-load-generator.md)
 - [What a write costs the event loop](decisions/thin-path.md)
 - [Naming a hot key](decisions/top.md)

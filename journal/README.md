@@ -32,7 +32,9 @@ Release 0.4.0 was right under faults, and failed its main job on machines of 4 c
 | [A check of cost](decisions/check-of-cost.md), in [a shorter gate](decisions/gate-of-14-minutes.md) | No test noticed that |
 | [Compactions are paced by their keys](decisions/compactions-by-keys.md) | They took a busy node's cores in bursts |
 | [The load generator](decisions/the-load-generator.md) | Its own collections were the worst seconds of a run |
-| [Shelves](decisions/shelves.md) | A replica's write cost 24.5 µs in Pebble, and a moved GB 13 s. The store that is to replace it is built, and not yet used |
+| [Shelves](decisions/shelves.md) | A replica's write cost 24.5 µs in Pebble, and a moved GB 13 s. The store that is to replace it is behind a switch |
+| [A beat where peers are slow to answer](decisions/the-beat.md) | A node sent five times the floor's packets. But where CPU is plentiful, every way to send fewer costs write p99 |
+| [A refused connection ends support](decisions/a-refusal-ends-support.md) | A killed node's ranges were silent for 1.3 s, for a promise on which no read rests any more |
 
 ## The key decisions of 0.3.0
 Release 0.2.0 tipped over on machines of 4 cores, and had three kinds of wrong answer that we had called impossible to mend. [quarter](measurements/quarter.md) follows the first through every run, and is the best entry to read first.

@@ -11,7 +11,7 @@ One machine cannot say, as its packets are nearly free. The smallest cluster tha
 Beats of 1, 2 and 4 ms save 5 to 18% of a node's cores, and up to 55% of its packets. They add 1 to 9 ms to the write p50. No setting's write p99 is clearly lower than that without a beat.
 
 ## Method
-One run of `quarter` with a trial build, seed 502 and `--memory 8GiB`, on AMD EPYC. Nodes and clients changed their setting every 2 s by the wall clock, in the tables' order, so all six met the same hosts. A setting has four parts:
+One run of `quarter` with the trial build `92cfd4ca`, before that was rebased onto changes to moves and elections, seed 502 and `--memory 8GiB`, on AMD EPYC. Nodes and clients changed their setting every 2 s by the wall clock, in the tables' order, so all six met the same hosts. A setting has four parts:
 
 1. The beat, in µs. A busy node makes rounds only that often, and 0 is no beat.
 2. 2 if the loop serves clients' connections itself.
