@@ -18,12 +18,12 @@ import (
 	"github.com/drover-kv/drover/internal/disk/throttleddelete"
 )
 
-// These keys are in the meta section, whose tables have copies. They precede the mirror.
+// These keys are in the meta section, whose tables have copies. They lie between the marker and the journal.
 var (
 	// descriptionPrefix begins the keys of the shelves' description.
-	descriptionPrefix = append(appendPrefix(nil, 0, metaSection), "about"...)
+	descriptionPrefix = append(appendPrefix(nil, 0, metaSection), "described"...)
 	// spacesKey's value is the highest space that the shelves have had a key of.
-	spacesKey = append(appendPrefix(nil, 0, metaSection), "above"...)
+	spacesKey = append(appendPrefix(nil, 0, metaSection), "highest"...)
 )
 
 // shelves are the layout OnShelves. They have the keys of the data section, as Pebble would.

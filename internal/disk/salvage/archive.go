@@ -101,9 +101,11 @@ func (a *Archive) Unreadable(space engine.Space, span ranges.Span) (ranges.Spans
 	err := a.learning(func() (err error) {
 		bad = nil
 		for _, part := range a.parts() {
-			bad, err = a.appendUnreadable(bad, part.Within(whole))
-			if err != nil {
-				return err
+			for _, keys := range a.shelved.inPebble(part.Within(whole)) {
+				bad, err = a.appendUnreadable(bad, keys)
+				if err != nil {
+					return err
+				}
 			}
 		}
 		if a.shelved != nil {

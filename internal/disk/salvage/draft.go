@@ -153,9 +153,9 @@ func (s *salvager) share(dir string, files []dbfiles.File) error {
 // restore copies from the original what the plan takes from one replica, and then applies
 // the journal's changes to its records.
 func (d *draft) restore(o *original, p plan, r readableReplica) error {
-	parts := []interval.Interval{r.data, r.records}
-	if r.mirrored {
-		parts = parts[:1]
+	parts := o.shelved.inPebble(r.data)
+	if !r.mirrored {
+		parts = append(parts, r.records)
 	}
 	keepValue := d.set
 	if p.blobsStay {

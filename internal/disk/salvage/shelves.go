@@ -23,6 +23,7 @@ import (
 type shelved struct {
 	description map[string][]byte
 	store       *shelf.Store
+	frozen      []interval.Interval // The keys that are still to be converted.
 	lost        []interval.Interval // The keys that cannot be read.
 	doubtful    []ranges.Span       // Those that can, but are to be written again.
 }
@@ -30,6 +31,20 @@ type shelved struct {
 // lacks reports whether some of the keys cannot be read. s may be nil.
 func (s *shelved) lacks(keys interval.Interval) bool {
 	return s != nil && slices.ContainsFunc(s.lost, func(lost interval.Interval) bool { return !lost.Within(keys).Empty() })
+}
+
+// inPebble returns those of some users' keys that Pebble must be able to read. A bad block of records may reach over
+// the place of any others. s may be nil.
+func (s *shelved) inPebble(keys interval.Interval) (parts []interval.Interval) {
+	if s == nil {
+		return []interval.Interval{keys}
+	}
+	for _, frozen := range s.frozen {
+		if part := frozen.Within(keys); !part.Empty() {
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 func (o *original) shelfOptions(dir string) shelf.Options {
@@ -59,6 +74,9 @@ func (o *original) openShelves() error {
 			o.shelved.store.Close()
 		}
 		o.shelved = &shelved{description: description, store: store}
+		for _, span := range store.FrozenSpans() {
+			o.shelved.frozen = append(o.shelved.frozen, keysOf(span))
+		}
 	}
 	return err
 }
@@ -118,8 +136,8 @@ func keysOf(span ranges.Span) interval.Interval {
 
 // asDamage returns an error of which engine.IsDamaged is true, if err is such damage to shelves.
 func asDamage(err error) error {
-	if path, damaged := dbfiles.ShelvesDamage(err); damaged && !engine.IsDamaged(err) {
-		return &dbfiles.DamageError{Path: path, Cause: err}
+	if damage := dbfiles.ShelvesDamage(err); damage != nil && !engine.IsDamaged(err) {
+		return damage
 	}
 	return err
 }
@@ -180,7 +198,7 @@ func (a *Archive) appendUnshelvable(bad []interval.Interval, keys interval.Inter
 	defer view.Close()
 	var trouble error
 	err := view.Check(ranges.Span(keys), nil, func(found shelf.Finding) {
-		if _, damaged := dbfiles.ShelvesDamage(found.ReadError); !damaged {
+		if dbfiles.ShelvesDamage(found.ReadError) == nil {
 			trouble = found.ReadError
 		} else if lost := keysOf(found.Span).Within(keys); !found.Spare && !lost.Empty() {
 			bad = append(bad, lost)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/engine/dbfiles"
 	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 	"github.com/drover-kv/drover/internal/disk/salvage"
 )
@@ -99,4 +100,27 @@ func TestSalvageDuringAConversion(t *testing.T) {
 		s.Room = nil
 		s.Heal(3)
 	}
+}
+
+// One block of Pebble's has the records of both spaces, and so spans the place where the second's data would be.
+func TestABadBlockOfRecordsCostsNoDataOnShelves(t *testing.T) {
+	s := shelvedSite(t, func(s *Site, db *engine.DB) {
+		for _, id := range []ranges.RangeID{SiteRanges, SiteRanges + 1} {
+			CommitStage(t, db, id, fmt.Sprintf("r%02d/000=value", id))
+		}
+		Load(t, db)
+		Compacted(s, db)
+	})
+	tables := s.Files(".sst")
+	records := tables[len(tables)-1]
+	Expect(t, "it has a copy", slices.Contains(s.Files(".copy"), dbfiles.CopyName(records)), false)
+	s.Flip(records, 10)
+	archive, err := salvage.OpenArchive(SiteDir, s.Fork().Options())
+	Must(t, err)
+	defer archive.Close()
+	unreadable, err := archive.Unreadable(3, Everything)
+	Must(t, err)
+	Expect(t, "unreadable", len(unreadable), 0)
+	s.Heals()
+	Expect(t, "findings", len(salvage.Findings(SiteDir, s.Options())), 1)
 }

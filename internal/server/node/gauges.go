@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/store"
 	"github.com/drover-kv/drover/internal/net/admission"
 )
@@ -125,6 +126,10 @@ func (h *storeHost) collectStorage(report gauge, out chan<- prometheus.Metric) {
 	report("storage_ingested_bytes_total", "Bytes of snapshots ingested as tables.", m.IngestedBytes)
 	report("storage_scrubbed_bytes_total", "Bytes that the scrub has read from the disk.", m.ScrubbedBytes)
 	report("storage_scrub_passes_total", "Times that the scrub has reached the last of the data's files.", m.ScrubPasses)
+	report("storage_on_shelves", "Whether the data has the layout shelves.", oneIf(m.Layout == engine.OnShelves))
+	report("storage_unconverted_bytes", "Data that shelves have yet to copy out of Pebble's files.", m.Shelves.FrozenBytes)
+	report("storage_tray_bytes", "On shelves, the files of recent writes, which folds keep at under half of the rest.", m.Shelves.TrayBytes)
+	report("storage_index_bytes", "On shelves, the memory that holds indexes, and the keys of recent writes.", m.Shelves.MemoryBytes)
 	damage := h.damage.Load()
 	report("damage_found_total", "Times that this store has found a file damaged or unreadable. It counts across restarts.", int64(damage.Count))
 	report("damage_last_timestamp_seconds", "When it last did, or zero.", max(damage.At.Unix(), 0))

@@ -40,9 +40,10 @@ func (inc *incarnation) warning() string {
 	}
 	if h := inc.host.Load(); h != nil {
 		m := h.db.Metrics()
-		if text := sizingWarning(m.LiveBytes, inc.cfg.Memory, m.Tables+m.ValueFiles, descriptorLimit()); text != "" {
+		if text := sizingWarning(m.LiveBytes, inc.cfg.Memory, m.Files(), descriptorLimit()); text != "" {
 			texts = append(texts, text)
 		}
+		texts = append(texts, m.Notes()...)
 		if text := h.lockWarning(); text != "" {
 			texts = append(texts, text)
 		}

@@ -25,12 +25,16 @@ func FilesOf(store *shelf.Store) (files []File) {
 // ShelvesNumber returns the number by which the shelves know f.
 func (f File) ShelvesNumber() uint64 { return f.Number - shelvesFrom }
 
-// ShelvesDamage reports whether err says that shelves are not what was written, or can no longer be read. The path may be empty.
-func ShelvesDamage(err error) (path string, damaged bool) {
-	if failed, ok := errors.AsType[*shelf.ReadError](err); ok {
-		return failed.Path, errors.Is(err, shelf.ErrDamaged) || IsUnreadable(err)
+// ShelvesDamage returns nil unless err says that shelves are not what was written, or can no longer be read.
+func ShelvesDamage(err error) *DamageError {
+	failed, isRead := errors.AsType[*shelf.ReadError](err)
+	switch damaged := errors.Is(err, shelf.ErrDamaged); {
+	case isRead && (damaged || IsUnreadable(err)):
+		return &DamageError{failed.Path, failed.Err}
+	case damaged:
+		return &DamageError{Cause: err}
 	}
-	return "", errors.Is(err, shelf.ErrDamaged)
+	return nil
 }
 
 // InspectShelves is Inspect for a file of shelves. It reads only what some key still needs, and holds back the files of one shelf at a time.
@@ -39,7 +43,7 @@ func (in *Inspector) InspectShelves(store *shelf.Store, f File, pace func(bytes 
 		view, r := store.View(span), &lazyReader{in: in, name: f.Name, pace: pace}
 		var trouble error
 		err := view.CheckFile(span, f.ShelvesNumber(), r, func(found shelf.Finding) {
-			if _, damaged := ShelvesDamage(found.ReadError); damaged {
+			if ShelvesDamage(found.ReadError) != nil {
 				findings = append(findings, found)
 			} else {
 				trouble = found.ReadError
