@@ -73,3 +73,19 @@ They are worth another trial once the loop has half its work, and with a thousan
 
 **Not kept either:** 4 ms between a client's sends (`92cfd4ca`), which saves the client a third of its packets and the nodes nothing.
 **Not built:** plain writes without duties. They gained 1 µs, as a third path beside the steady one and Raft's, which a table of calm replicas is to replace.
+
+## Callers who wait
+Commit `14385362` beside the one before it, three times each in turns on 32 cores. These are the medians, in requests a second. The Go client's rows are `bench peak --short`, and the others `redis-benchmark` with values of 1 KB against three nodes of 4 cores.
+
+| | Before | With the beat's rule, and streams on the loop |
+|---|---|---|
+| Go client, writes of 1; 16; 64; 16,384 callers | 1,015; 8,346; 23,106; 358,739 | 1,075; 8,687; 24,429; 361,242 |
+| Redis, 1 caller: `SET`; `GET` | 1,081; 2,654 | 1,171; 2,461, with a lower p50 |
+| 16 callers | 8,133; 18,433 | 8,724; 21,167 |
+| 768 callers | 85,038; 151,840 | 87,528; 172,451 |
+| 192 pipelines of 32 | 208,678; 532,133 | **188,405; 453,623** |
+
+Deep pipelines lost 10 and 15%, probably since one thread then served what several had. So a round now serves 128 items of streams where it served 512, and leaves the rest to their goroutines.
+
+The same runs showed that 16 callers who read took 0.8 ms each, against 0.2 for one. Their eight clients were taken for a crowd, and left their reads to the leaders. A client that has 200 questions a second for a node now goes on asking.
+On six cores that took them from 21,000 reads a second to 39,000, in one run each.

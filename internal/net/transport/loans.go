@@ -9,8 +9,9 @@ import (
 	"github.com/drover-kv/drover/internal/net/rawio"
 )
 
-// roundItems is how many of streams' items a round serves. Whatever else has arrived goes to their own goroutines.
-const roundItems = 512
+// roundItems is how many of streams' items a round serves. Whatever else has arrived goes to their own goroutines,
+// which can use other cores.
+const roundItems = 128
 
 // errMayWait stops a loop before anything that could hold it up. The stream's own goroutine goes on from there.
 var errMayWait = errors.New("this is not for a loop to do")

@@ -24,6 +24,10 @@ const (
 	loneQuestions = 50
 	loneWindow    = 100 * time.Millisecond
 	crowdedFor    = 5 * time.Second
+
+	// That is for quiet clients. One with eagerQuestions for a node within loneWindow has callers who wait, and goes on asking.
+	// There cannot be many such, since a node answers only so many reads.
+	eagerQuestions = 20
 )
 
 // The flags of the answer to an itemSupports.
@@ -44,6 +48,11 @@ type questions struct {
 	asked, answered atomic.Uint64
 	crowdedUntil    atomic.Int64   // A clock.Time.
 	supports        *wire.Supports // As the node last told them. For whoever takes in answers.
+
+	// While the node is crowded. The Conn's lock guards these.
+	countedFrom clock.Time
+	wanted      int  // Questions since then.
+	eager       bool // In the window before.
 }
 
 // ConfirmWith must precede the first request.
@@ -103,14 +112,18 @@ func (k *Confirmer) reachFollowers(desc *ranges.Descriptor, leader ranges.NodeID
 	return conns, need
 }
 
-// takesQuestion is false if the node has had too many lone questions, and this would be another.
+// takesQuestion is false if the node has had too many lone questions, and this would be another from a quiet client.
 func (c *Conn) takesQuestion(now clock.Time) bool {
 	if int64(now) >= c.crowdedUntil.Load() {
 		return true
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.scheduled
+	if span := now.Sub(c.countedFrom); span >= loneWindow {
+		c.countedFrom, c.wanted, c.eager = now, 0, time.Duration(c.wanted)*loneWindow >= eagerQuestions*span
+	}
+	c.wanted++
+	return c.scheduled || c.eager
 }
 
 // askSupports has the connection's next send ask which epochs the node is in. It reports whether the connection had
