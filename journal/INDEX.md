@@ -120,6 +120,7 @@ Written by `go run ./tools/journal`.
 - [Shunning on suspicion](decisions/shunning-on-suspicion.md)
 - [Simulating the control plane, and a script for every kept bug](decisions/simulating-the-control-plane.md)
 - [The simulator](decisions/simulator.md)
+- [A cluster that is short of CPU sits still, and grows](decisions/sitting-still.md)
 - [A slow node stops mattering](decisions/slow-nodes.md)
 - [What a small move costs](decisions/small-moves.md)
 - [Who sends a move's snapshot](decisions/snapshot-senders.md)

@@ -1,5 +1,7 @@
 # Weights in place of verdicts
 
+[One rule](sitting-still.md) has since replaced the steps, the aftermath and the doublings below.
+
 **The problem.** In a growth from 12 to 20 cloud machines of 4 cores, with no fault, a node was called slow 75 times, and three were excused at the end. [The verdict](slow-nodes.md) was relative, all or nothing,
 and each node acted on it alone. Shedding loaded the peers and cooled their caches, which made the next verdict. Meanwhile the hot range's leader served 31,000 writes a second to its peers' 9,000, and led as many ranges.
 

@@ -26,6 +26,9 @@ const (
 	// Recovery is how long a node must be free of trouble to count as well again. It is
 	// longer than Probation, so that by then its voters that are still behind are known.
 	Recovery = Limit / 2
+
+	// Calm is the most Lateness of a node that has all the room for another's leaders. One that gathers its work stays within it.
+	Calm = 8 * time.Millisecond
 )
 
 // A Verdict says whether a voter or a node keeps up, and if not, why.

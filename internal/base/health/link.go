@@ -65,6 +65,9 @@ func (l *Link) Heard(now clock.Time, b Beat) {
 	}
 	paused := now.Sub(l.heardAt) > 3*longQueue && !mutant.On("pause-counts-many-times")
 	l.beat, l.heardAt, l.queue = b, now, max(l.trip, l.waited(now))-l.distance
+	if l.waited(now) > l.distance+longQueue { // The latest peers of all have no answer in most windows.
+		l.windows[0].late = max(l.windows[0].late, l.queue)
+	}
 	if l.queue > longQueue && paused {
 		l.longSince = cmp.Or(l.longSince, now)
 	} else if l.queue > longQueue {
@@ -166,6 +169,9 @@ func (l *Link) Dwarfs(other *Link) bool {
 	return l.queue > factor*max(other.queue, other.windows[1].queue)
 }
 
+// Calm reports whether the peer has room for another's leaders.
+func (l *Link) Calm() bool { return max(l.Lateness(), l.queue) <= Calm }
+
 // Delay returns how long the peer may take to acknowledge an append, if that is over a second and its queue
 // is moving. Answers are then late by little and by much in turn, so it is the longest since they became that late.
 func (l *Link) Delay(now clock.Time) time.Duration {
@@ -188,7 +194,7 @@ func (l *Link) Trip() time.Duration { return cmp.Or(l.windows[1].trip, l.distanc
 
 // Lateness is how late the peer has answered in the last second, for the planner to compare with other nodes. It is the
 // median of five windows' longest delays: a node that lacks CPU for a quarter of the time is late in every window
-// although most of its answers are not, while one pause is late in only one or two. It is zero if most windows had no answer.
+// although most of its answers are not, while one pause is late in only one or two. A long wait for an answer counts too. It is zero if most windows had neither.
 func (l *Link) Lateness() time.Duration {
 	var late [len(l.windows) - 1]time.Duration
 	for i, w := range l.windows[1:] {

@@ -95,9 +95,9 @@ func TestOnlyALaterLargeProbeEndsADoubt(t *testing.T) {
 
 func TestLatenessIgnoresOnePause(t *testing.T) {
 	for want, trips := range map[time.Duration][]time.Duration{
-		0:         {5, 5, 0, 0, 0},
-		milli:     {2, 2, 300, 90, 2},
-		4 * milli: {5, 2, 5, 2, 5},
+		4 * milli:   {5, 2, 5, 2, 5},
+		199 * milli: {5, 5, 0, 0, 0},
+		milli:       {2, 2, 300, 90, 2},
 	} {
 		p := newPath()
 		for _, trip := range trips {
@@ -180,5 +180,15 @@ func TestASlowDiskIsNoQueue(t *testing.T) {
 		if d := commits.Distance(); c.counts != (d >= 2*sync) {
 			t.Errorf("%s: the distance is %v", c.name, d)
 		}
+	}
+}
+
+func TestAPeerThatDoesNotAnswerIsLate(t *testing.T) {
+	p := newPath()
+	for range 15 {
+		p.interval(0)
+	}
+	if late := p.Lateness(); late < 2*time.Second {
+		t.Errorf("after 3 s without an answer it is %v late", late)
 	}
 }

@@ -74,8 +74,11 @@ func (l *Link) Narrow() bool {
 
 // LosingGround reports whether the peer has a backlog, or has got through less than an eighth of its work since its queue became long.
 func (l *Link) LosingGround() bool {
-	return l.standing() > 0 && l.queue > min(longQueue+l.standing()*7/8, backlog) || l.beat.SlowClock
+	return l.standing() > 0 && l.queue > backlog || l.Swamped() || l.beat.SlowClock
 }
+
+// Swamped reports the latter.
+func (l *Link) Swamped() bool { return l.standing() > 0 && l.queue > longQueue+l.standing()*7/8 }
 
 // Backlogged reports whether that has gone so far that the peer cannot be left to give up its leaderships by itself.
 func (l *Link) Backlogged() bool { return l.LosingGround() && l.queue > backlog/2 || l.beat.SlowClock }

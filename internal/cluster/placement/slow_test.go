@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -144,6 +145,22 @@ func TestASickNodeShedsPartOfItsLeadersAtOnce(t *testing.T) {
 	for _, o := range m.history {
 		if o.From == 5 && o.Priority != ranges.Repair {
 			t.Fatalf("%v waits for its successor's cache", o)
+		}
+	}
+}
+
+func TestAGrowthGoesOnBesideALateVoter(t *testing.T) {
+	for verdict, grows := range map[health.Verdict]bool{health.Lagging: true, health.Silent: true, health.NeedsSnapshot: false} {
+		m := even(t, 3, 300, 1<<20)
+		for _, r := range m.ranges[1:] {
+			late := ranges.NodeID(1 + r.Leader%3)
+			r.Voters = ranges.NodeVerdicts{{Node: late, Verdict: verdict}}
+			m.SetRange(m.now, *r)
+		}
+		m.join(2)
+		moves := slices.DeleteFunc(m.Plan(m.now.Add(tick)), func(o Operation) bool { return o.Kind != Move || o.Range == ranges.SystemRange })
+		if grows != (len(moves) > 0) {
+			t.Errorf("%d moves are ordered while each range has a voter that is %v", len(moves), verdict)
 		}
 	}
 }

@@ -20,6 +20,10 @@ const (
 	leastWindow = 1
 	firstWindow = 4
 	mostWindow  = receiveDocketBytes / leastMoveBytes
+
+	// However late moves begin, a window keeps one for each keptBytes of the mean range, up to keptWindow. The receiver paces
+	// such ranges, and to move them is what ends an overload.
+	keptBytes, keptWindow = 64 << 10, 8
 )
 
 // ReportsPerSecond is how many reports a planner gets from all nodes together, at most, unless they have a backlog.
@@ -33,12 +37,12 @@ type window struct {
 }
 
 // note takes in that a move which was ordered at since has begun or failed, and how long it could take without being late.
-func (w *window) note(since, now clock.Time, prompt time.Duration) {
+func (w *window) note(since, now clock.Time, prompt time.Duration, least int) {
 	switch took := now.Sub(since); {
 	case took <= prompt-promptStart/10:
 		w.moves = min(w.moves+1, mostWindow)
 	case took > prompt && since >= w.shrankAt: // Earlier moves say nothing of the present window.
-		w.moves, w.shrankAt = max(w.moves/int(1+took/prompt), leastWindow), now
+		w.moves, w.shrankAt = max(w.moves/int(1+took/prompt), min(least, w.moves)), now
 	}
 }
 
@@ -60,18 +64,19 @@ func (r *Ration) admits(now clock.Time, pending int, priority ranges.Priority) b
 }
 
 // noteStart passes to the windows of a pending move's nodes how long it has taken to begin, or to fail.
-func (ri *rangeInfo) noteStart(now clock.Time, members int) {
+func (ri *rangeInfo) noteStart(now clock.Time, p *Planner) {
 	f := ri.pending
 	if f.kind != Move {
 		return
 	}
 	queues := promptStart/3 + promptStart*time.Duration(min(ri.Bytes, pacedBytes))/pacedBytes
-	unreported := time.Duration(members) * time.Second / ReportsPerSecond
+	least := int(min(max(p.meanBytes/keptBytes, leastWindow), keptWindow))
+	unreported := time.Duration(p.members) * time.Second / ReportsPerSecond
 	for _, n := range [...]*node{f.to, f.from} {
 		if n != nil {
 			w := &n.window
 			w.quickest = min(cmp.Or(w.quickest, promptStart), max(now.Sub(f.since), 1))
-			w.note(f.since, now, min(w.quickest+queues, promptStart)+unreported)
+			w.note(f.since, now, min(w.quickest+queues, promptStart)+unreported, least)
 		}
 	}
 }

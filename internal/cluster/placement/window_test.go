@@ -74,3 +74,11 @@ func TestSmallRangesUnderLoadBeginWithFewMovesAndYieldSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestLatenessDoesNotStopMovesThatTheReceiverPaces(t *testing.T) {
+	m := even(t, 6, 9000, 600<<10)
+	m.join(4)
+	if most := m.beginLate(time.Second, 10*time.Second); most != 4*keptWindow {
+		t.Errorf("while moves begin late, %d are pending", most)
+	}
+}

@@ -1,8 +1,7 @@
 // Package weights decides how much of its share of leaders each node should have, from how late its peers find it.
 //
-// No delay is slow in itself. A node is late only beside its peers, which cancels a stall that they share. Its weight
-// falls at once only if they have ample room, since heirs with cold caches would otherwise be next. Near the limit it falls by steps.
-// One node in twenty may lose weight for mild lateness, and among busy nodes all causes together take that of one in ten. See journal/decisions/weights.md.
+// There is one rule: a weight falls while its node stays far later than its peers, and otherwise rises.
+// No delay is slow in itself, which cancels a stall that all share. See journal/decisions/sitting-still.md.
 //
 // The package is pure, and a wrong weight costs time, never an answer. A new planner starts with none lowered.
 package weights
@@ -21,26 +20,31 @@ import (
 )
 
 const (
-	// A node is late at lateFactor times its peers' usual delay, and at least margin more. The margin lets one be busy among idle ones.
-	lateFactor = 2
-	margin     = 2500 * time.Microsecond
-	// It is a clear outlier if it is also at clearFactor times the latest of its peers, and grossly late at grossFactor times the usual.
-	clearFactor = 1.5
-	grossFactor = 6
+	// A node is late at lateFactor times its peers' usual delay, and at least margin more.
+	// The margin lets one be busy among idle ones. It is sick at sickFactor times that line.
+	lateFactor, sickFactor = 3, 2
+	margin                 = 2500 * time.Microsecond
+	// A node that works for gatherBusy of its time gathers that work in rounds, which may add gatherMargin.
+	gatherBusy, gatherMargin = 0.25, 6 * time.Millisecond
 
-	// An outlier loses all its weight once it has been one for surelyLate, which is longer than any one pause shows.
-	surelyLate = 1500 * time.Millisecond
-	// Another node loses a step of it every stepGap, once it has been late for longLate more than it has been prompt.
-	longLate = 30 * time.Second
-	step     = 0.25
-	stepGap  = 4 * time.Second
-	// A weight rises by the same steps. Each relapse doubles the gap between those, up to longestGap.
-	longestGap = 4 * stepGap
-	// For this long after a node's weight has begun to fall, its peers have cold caches and more to do, and
-	// only gross or clearly greater lateness makes another an outlier. A node that is well for twice as long has no relapse.
-	// If one node falls after another, the cause is noise that passes by itself. So each doubles the aftermath, up to mostDoublings times.
-	aftermath     = time.Minute
-	mostDoublings = 4
+	// A weight begins to fall after longLate, when a host's bad spell is over, and takes fallTime from 1 to 0. So a node that is a little
+	// too weak sheds only what it must: a leader that moves has a cold cache, and near the limit its heir is the next to be late.
+	longLate, fallTime = 4 * time.Second, 8 * time.Second
+	// Both go faster by as many times as the delay is over urgentDelay, and by mostUrgency if the peers have ample room.
+	// But the wait is at least surelyLate, which is longer than any one pause shows.
+	urgentDelay, mostUrgency = 500 * time.Millisecond, 32
+	surelyLate               = 1500 * time.Millisecond
+	// Peers have ample room if they have no queue at all. For a sick node it is enough that they are calm, and less busy than ampleBusy.
+	ampleBusy = 0.5
+
+	// A weight begins to rise once its node has been prompt for twice longLate, and takes riseTime from 0 to 1.
+	riseTime = 12 * time.Second
+
+	// Uneven machines always have a latest. So only one node in excusedOneIn has its weight lowered. Twice as many may if they are
+	// accused, or sick by more than graveDelay, which is where admission control holds a node that refuses requests.
+	// Any number of sick ones may while their peers have no queue.
+	excusedOneIn = 20
+	graveDelay   = 100 * time.Millisecond
 
 	// A node has no room if it is busier than mostBusy, and that shows: its delay or its median write is this long.
 	// Loops batch their work, so they are busy long before they are full.
@@ -69,10 +73,6 @@ type Change struct {
 type Weights struct {
 	nodes      map[ranges.NodeID]*node
 	reviewedAt clock.Time
-	fellAt     clock.Time // When a whole weight last fell.
-	fellLast   ranges.NodeID
-	fellFor    time.Duration // The delay that that node had then.
-	doublings  int
 	overloadAt clock.Time // When most nodes last had no room.
 }
 
@@ -80,21 +80,16 @@ type node struct {
 	Node
 	peers    []*node         // Those that have measured it,
 	delays   []time.Duration // and what they found.
-	backlogs int             // How many peers find it backlogged.
+	accusers int             // How many peers accuse it.
 	accusing int             // The replicas of those, less the replicas of the others that have measured it.
 	delay    time.Duration   // What most peers find, or zero if too few have measured it.
 
-	lost         float64 // Of its weight.
-	sick         bool
-	lateFor      time.Duration // How much longer it has been late than prompt, up to longLate.
-	outlierSince clock.Time
-	steppedAt    clock.Time // When its weight last changed.
-	lateAt       clock.Time // When it was last late.
-	riseGap      time.Duration
-	rising       bool // The last change of its weight was a rise.
+	lost    float64 // Of its weight.
+	sick    bool
+	lateFor time.Duration // Up to longLate. Being prompt takes half as much off it.
 }
 
-// Of returns a node's weight, from 0 to 1, and whether it is grossly late or backlogged at this moment.
+// Of returns a node's weight, from 0 to 1, and whether it is far too late, or accused, at this moment.
 func (w *Weights) Of(id ranges.NodeID) (weight float64, sick bool) {
 	if n := w.nodes[id]; n != nil {
 		return 1 - n.lost, n.sick
@@ -120,70 +115,38 @@ func (n *node) strained(delay time.Duration) bool {
 }
 
 // Overloaded reports whether most nodes have lately had no room.
-func (w *Weights) Overloaded(now clock.Time) bool { return within(w.overloadAt, now, overloadLasts) }
-
-func within(since, now clock.Time, d time.Duration) bool { return since != 0 && now.Sub(since) < d }
+func (w *Weights) Overloaded(now clock.Time) bool {
+	return w.overloadAt != 0 && now.Sub(w.overloadAt) < overloadLasts
+}
 
 // Review brings the weights up to date. Call it a few times a second with all members. A silent one should have only its ID.
 func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 	nodes, elapsed := w.measure(reports), min(now.Sub(cmp.Or(w.reviewedAt, now)), time.Second)
 	w.reviewedAt = now
-	if !haveRoom(nodes, 2*fullDelay) { // That stops balancing, and so takes more than it does to lower no weight.
+	if !haveRoom(nodes) {
 		w.overloadAt = now
 	}
-	allowed := max(len(nodes)/20, 1)
-	kept := allowed // How many more nodes mild lateness may keep from getting their weight back.
-	// How much more weight may be taken. Each fall lengthens the queues of the nodes that get its leaders, and those would be next.
-	spare := float64(max(filled(nodes)/10, 2))
-	for _, n := range nodes {
-		if n.lost > 0 {
-			allowed, spare = allowed-1, spare-n.lost
-		}
-	}
+	// Those that have lost weight keep their places, and the latest get the rest.
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Or(cmp.Compare(b.lost, a.lost), cmp.Compare(b.delay, a.delay)) })
+	places, lowered := max(filled(nodes)/excusedOneIn, 1), 0
 	for _, n := range nodes {
 		was, f := n.lost, n.compare()
-		if n.lost > 0 && f.late && !f.gross {
-			f.late, f.outlier, kept = kept > 0, f.outlier && kept > 0, kept-1
+		placed := lowered < places || f.grave && lowered < 2*places || f.sick && f.usual <= margin && n.delay > margin
+		if !placed && !mutant.On("weights-have-no-budget") {
+			f.late, f.sick = false, false
 		}
-		f.room = haveRoom(n.peers, fullDelay) && !w.Overloaded(now)
-		f.ample = f.room && f.usual <= fullDelay/4
-		f.spare = spare
-		if f.gross && f.latest <= margin { // Peers that have no queue at all will not be next.
-			f.spare = 1
+		n.weigh(elapsed, f)
+		if n.lost > 0 {
+			lowered++
 		}
-		f.allowed = n.lost > 0 || allowed > 0
-		f.outlier = f.gross || f.outlier && (w.outdoesLastFall(now, n) || f.allowed && (n.lost > 0 || !within(w.fellAt, now, aftermath<<w.doublings)))
-		if mutant.On("weights-have-no-budget") {
-			f.spare, f.ample = 1, f.room
-		}
-		n.weigh(now, elapsed, f)
-		spare -= n.lost - was
 		switch {
 		case was == 0 && n.lost > 0:
-			w.noteFall(now, n)
-			allowed--
 			changes = append(changes, Change{n.ID, "node is slow: " + n.why(f)})
 		case was > 0 && n.lost == 0:
 			changes = append(changes, Change{n.ID, "node is no longer slow"})
 		}
 	}
 	return changes
-}
-
-// outdoesLastFall reports whether the node that fell last is well again, and n is clearly later than it was then.
-// Noise that passes from node to node does not keep growing, so n need not wait for that one to get its weight back.
-func (w *Weights) outdoesLastFall(now clock.Time, n *node) bool {
-	last := w.nodes[w.fellLast]
-	return last != nil && w.fellFor > 0 && !within(last.lateAt, now, surelyLate) && float64(n.delay) > clearFactor*float64(w.fellFor)
-}
-
-func (w *Weights) noteFall(now clock.Time, n *node) {
-	if !within(w.fellAt, now, 2*aftermath<<w.doublings) {
-		w.doublings = 0
-	} else if n.ID != w.fellLast {
-		w.doublings = min(w.doublings+1, mostDoublings)
-	}
-	w.fellAt, w.fellLast, w.fellFor = now, n.ID, n.delay
 }
 
 // measure works out each node's delay. An observer's own delay is in all that it measures, so one counts only if most agree.
@@ -194,7 +157,7 @@ func (w *Weights) measure(reports []Node) []*node {
 		if n == nil {
 			n = new(node)
 		}
-		n.Node, n.peers, n.delays, n.backlogs, n.accusing, n.delay = r, n.peers[:0], n.delays[:0], 0, 0, 0
+		n.Node, n.peers, n.delays, n.accusers, n.accusing, n.delay = r, n.peers[:0], n.delays[:0], 0, 0, 0
 		nodes[i], byID[r.ID] = n, n
 	}
 	w.nodes = byID
@@ -209,7 +172,7 @@ func (w *Weights) measure(reports []Node) []*node {
 		}
 		for _, id := range observer.Slow {
 			if n := byID[id]; n != nil {
-				n.backlogs, n.accusing = n.backlogs+1, n.accusing+observer.Replicas
+				n.accusers, n.accusing = n.accusers+1, n.accusing+observer.Replicas
 			}
 		}
 	}
@@ -232,11 +195,11 @@ func filled(nodes []*node) int {
 }
 
 // haveRoom reports whether the nodes that could do more hold at least half of the replicas.
-func haveRoom(nodes []*node, delay time.Duration) bool {
+func haveRoom(nodes []*node) bool {
 	all, full := 0, 0
 	for _, n := range nodes {
 		all += n.Replicas
-		if n.strained(delay) {
+		if n.strained(2 * fullDelay) { // An overload stops balancing, and so takes more than to be Strained.
 			full += n.Replicas
 		}
 	}
@@ -245,82 +208,69 @@ func haveRoom(nodes []*node, delay time.Duration) bool {
 
 // A finding is how a node compares with its peers at one moment.
 type finding struct {
-	usual, latest        time.Duration // Of its peers. The latter is only of those with a whole weight.
-	late, outlier, gross bool
-	backlogged           bool
-	spare                float64 // How much weight it may lose.
-	room, ample          bool    // Its peers could take some of its leaders, or all at once.
-	allowed              bool    // Few enough other nodes have lost weight.
+	usual      time.Duration // Of its peers.
+	late, sick bool
+	accused    bool    // By most peers.
+	grave      bool    // No mere unevenness explains it.
+	urgency    float64 // From 1 to mostUrgency.
 }
 
 func (n *node) compare() (f finding) {
-	f.backlogged = n.Peers > 0 && health.Convicts(n.backlogs, n.Peers) // Until it reports, they may be few of many.
+	f.accused = n.Peers > 0 && health.Convicts(n.accusers, n.Peers) // Until it reports, they may be few of many.
 	// Nodes that have just joined compare the others with each other, and so find every busy one behind.
-	f.backlogged = f.backlogged && n.accusing >= 0
+	f.accused = f.accused && n.accusing >= 0
 	peers := slices.DeleteFunc(slices.Clone(n.peers), func(p *node) bool { return p.delay == 0 })
 	slices.SortFunc(peers, func(a, b *node) int { return cmp.Compare(a.delay, b.delay) })
 	// The median goes by replicas, so that nodes which have just joined, and have nothing to do, do not set the standard.
-	var all, below int
+	var all, below, busy int
 	for _, p := range peers {
 		all += p.Replicas
+		if p.Busy > ampleBusy {
+			busy += p.Replicas
+		}
 	}
 	for _, p := range peers {
 		if 2*below < all {
 			f.usual = p.delay
 		}
-		if p.lost == 0 {
-			f.latest = p.delay
-		}
 		below += p.Replicas
 	}
-	f.late = f.usual > 0 && n.delay > max(lateFactor*f.usual, f.usual+margin)
-	f.outlier = f.late && float64(n.delay) > clearFactor*float64(f.latest)
-	f.gross = f.late && n.delay > grossFactor*max(f.usual, margin/2)
+	gathering := time.Duration(min(n.Busy/gatherBusy, 1) * float64(gatherMargin))
+	line := max(lateFactor*f.usual, f.usual+margin+gathering)
+	f.sick = f.accused || f.usual > 0 && n.delay > sickFactor*line
+	f.late = f.sick || f.usual > 0 && f.usual < fullDelay && n.delay > line
+	ample := f.usual <= margin || f.sick && f.usual <= health.Calm && 2*busy < all
+	f.grave = f.accused || f.sick && (ample || n.delay > graveDelay)
+	f.urgency = min(max(float64(n.delay)/float64(urgentDelay), 1), mostUrgency)
+	if ample {
+		f.urgency = mostUrgency
+	}
 	return f
 }
 
 func (n *node) why(f finding) string {
-	if f.backlogged {
-		return fmt.Sprintf("%d of its %d peers find it far behind", n.backlogs, n.Peers)
+	if f.accused {
+		return fmt.Sprintf("%d of its %d peers find it far behind", n.accusers, n.Peers)
 	}
 	const grain = 100 * time.Microsecond
 	return fmt.Sprintf("its answers wait for %v, and its peers' for %v", n.delay.Round(grain), f.usual.Round(grain))
 }
 
-func (n *node) weigh(now clock.Time, elapsed time.Duration, f finding) {
-	n.sick = f.gross || f.backlogged
-	if n.sick || f.late {
-		n.lateAt, n.lateFor = now, min(n.lateFor+elapsed, longLate)
-	} else {
-		n.lateFor = max(n.lateFor-elapsed, 0)
+func (n *node) weigh(elapsed time.Duration, f finding) {
+	n.sick = f.sick
+	if !f.late {
+		n.lateFor = max(n.lateFor-elapsed/2, 0)
+		if n.lateFor == 0 {
+			n.lost = max(n.lost-elapsed.Seconds()/riseTime.Seconds(), 0)
+		}
+		return
 	}
-	n.outlierSince = cmp.Or(n.outlierSince, now)
-	if !f.outlier && !f.backlogged {
-		n.outlierSince = 0
+	counts := min(f.urgency, longLate.Seconds()/surelyLate.Seconds())
+	n.lateFor = min(n.lateFor+time.Duration(counts*float64(elapsed)), longLate)
+	if f.accused { // Its peers have made sure.
+		n.lateFor = longLate
 	}
-	grave := f.backlogged || f.gross && f.room
-	gap := stepGap
-	if grave && f.room {
-		gap = surelyLate
+	if n.lateFor == longLate {
+		n.lost = min(n.lost+f.urgency*elapsed.Seconds()/fallTime.Seconds(), 1)
 	}
-	lasts := now.Sub(n.outlierSince) >= surelyLate
-	switch {
-	case f.ample && (f.backlogged || f.outlier && lasts) && f.spare >= 1-n.lost:
-		n.lower(now, 1)
-	case (grave && lasts || f.room && f.allowed && n.lateFor == longLate) && f.spare >= min(step, 1-n.lost) && now.Sub(n.steppedAt) >= gap:
-		n.lower(now, step)
-	case n.lost > 0 && now.Sub(n.steppedAt) >= n.riseGap && now.Sub(n.lateAt) >= 2*stepGap:
-		n.lost, n.steppedAt, n.rising = n.lost-step, now, true
-	}
-}
-
-// lower takes from n's weight. A node may look well only because it leads nothing, so it gets its weight back more slowly each time.
-func (n *node) lower(now clock.Time, by float64) {
-	switch {
-	case n.lost == 0 && !within(n.steppedAt, now, 2*aftermath):
-		n.riseGap = stepGap
-	case n.rising:
-		n.riseGap = min(2*n.riseGap, longestGap)
-	}
-	n.lost, n.steppedAt, n.rising = min(n.lost+by, 1), now, false
 }

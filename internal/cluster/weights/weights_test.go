@@ -66,12 +66,12 @@ func want(t *testing.T, when string, got []float64, want ...float64) {
 	}
 }
 
-func TestOnlyAnOutlierLosesItsWeightAtOnce(t *testing.T) {
+func TestOnlyANodeThatIsFarLaterThanItsPeersLosesWeight(t *testing.T) {
 	const soon = 2 * time.Second
-	want(t, "with one mildly slow node", newMesh(2, 2, 6).run(soon), 1, 1, 0)
+	want(t, "with one slow node", newMesh(1, 1, 6).run(soon), 1, 1, 0)
 	want(t, "after one late report", newMesh(2, 2, 600).run(time.Second), 1, 1, 1)
 	want(t, "with two grossly slow ones", newMesh(1, 1, 1, 9, 9).run(soon), 1, 1, 1, 0, 0)
-	want(t, "with machines of all speeds", newMesh(4, 5, 6, 10, 14).run(soon), 1, 1, 1, 1, 1)
+	want(t, "with machines of all speeds", newMesh(4, 5, 6, 10, 14).run(time.Minute), 1, 1, 1, 1, 1)
 	want(t, "with a busy node among idle ones", newMesh(0.1, 0.1, 2).run(time.Minute), 1, 1, 1)
 	want(t, "with all slow alike", newMesh(100, 150, 190).run(time.Minute), 1, 1, 1)
 	want(t, "with only one to compare with", newMesh(1, 150).run(time.Minute), 1, 1)
@@ -80,16 +80,26 @@ func TestOnlyAnOutlierLosesItsWeightAtOnce(t *testing.T) {
 	want(t, "beside nodes that have just joined", joined.run(time.Minute), 1, 1, 1, 1, 1, 1)
 }
 
-func TestOneOfSeveralLateNodesLosesItsWeightSlowly(t *testing.T) {
-	m := newMesh(4, 4, 4, 12, 12)
-	want(t, "at first", m.run(longLate), 1, 1, 1, 1, 1)
-	want(t, "then", m.run(time.Second), 1, 1, 1, 0.75, 1)
-	want(t, "a step later", m.run(stepGap), 1, 1, 1, 0.5, 1)
-	want(t, "in the end", m.run(10*time.Minute), 1, 1, 1, 0, 1)
+func TestToGatherWorkIsNotToBeSlow(t *testing.T) {
+	m := newMesh(0.1, 0.1, 8)
+	m.busy = gatherBusy
+	want(t, "with a node that gathers", m.run(time.Minute), 1, 1, 1)
+	m.queuesMs[2] = 20
+	want(t, "once it is slow too", m.run(2*time.Second), 1, 1, 0)
+}
+
+func TestOnlyOneOfSeveralLateNodesLosesItsWeight(t *testing.T) {
+	m := newMesh(10, 10, 10, 80, 90)
+	want(t, "at first", m.run(2*time.Second), 1, 1, 1, 1, 1)
+	want(t, "in the end", m.run(10*time.Minute), 1, 1, 1, 1, 0)
+	m.queuesMs[3] = 150
+	want(t, "once the other refuses requests", m.run(longLate+fallTime+time.Second), 1, 1, 1, 0, 0)
+	m.queuesMs[3] = 80
+	want(t, "and afterwards", m.run(time.Minute), 1, 1, 1, 1, 0)
 }
 
 func TestAfterBacklogsOnlyOneMildlyLateNodeStaysWithoutWeight(t *testing.T) {
-	m := newMesh(4, 4, 4, 12, 12, 4)
+	m := newMesh(4, 4, 4, 13, 13, 4)
 	m.behind = []ranges.NodeID{4, 5}
 	want(t, "with two backlogs", m.run(time.Second), 1, 1, 1, 0, 0, 1)
 	m.behind = nil
@@ -108,67 +118,58 @@ func TestNewcomersDoNotConvictABusyNode(t *testing.T) {
 	want(t, "once they are full", m.run(time.Second)[8:], 0)
 }
 
+func lost(weights []float64) (sum float64) {
+	for _, weight := range weights {
+		sum += 1 - weight
+	}
+	return sum
+}
+
 func TestBacklogsDoNotCascade(t *testing.T) {
-	m := newMesh(5, 5, 5, 5, 5, 5)
-	for id := range ranges.NodeID(5) {
-		m.behind = append(m.behind, id+1)
-		m.run(time.Second)
-	}
-	want(t, "after one backlog upon another", m.run(tick), 0, 0, 1, 1, 1, 1)
-	m.queuesMs[2] = 500
-	want(t, "with a third node that is grossly late", m.run(2*time.Second), 0, 0, 1, 1, 1, 1)
-	m.queuesMs = []float64{1, 1, 500, 1, 1, 1}
-	want(t, "once the others have no queues", m.run(tick), 0, 0, 0, 1, 1, 1)
-}
-
-func TestBacklogsDoNotCascadeNearTheLimit(t *testing.T) {
-	m := newMesh(20, 20, 20, 20, 20, 20)
-	lostAfter := func(d time.Duration) (lost float64) {
-		for _, weight := range m.run(d) {
-			lost += 1 - weight
+	for _, usual := range []float64{5, 20} {
+		m := newMesh(slices.Repeat([]float64{usual}, 6)...)
+		for id := range ranges.NodeID(5) {
+			m.behind = append(m.behind, id+1)
+			if sum := lost(m.run(time.Second)); sum > 2 {
+				t.Errorf("%d backlogs have taken the weight of %v nodes", len(m.behind), sum)
+			}
 		}
-		return lost
+		m.queuesMs[2] = 500
+		want(t, "with a third node that is grossly late", m.run(time.Minute), 0, 0, 1, 1, 1, 1)
+		m.queuesMs = []float64{1, 1, 500, 1, 1, 1}
+		want(t, "once the others have no queues", m.run(2*time.Second), 0, 0, 0, 1, 1, 1)
 	}
-	for id := range ranges.NodeID(5) {
-		m.behind = append(m.behind, id+1)
-		if lost := lostAfter(time.Second); lost > 2 {
-			t.Errorf("%d backlogs have taken the weight of %v nodes", len(m.behind), lost)
+}
+
+func TestAWeightFallsFasterForRoomOrForALongDelay(t *testing.T) {
+	for _, c := range []struct{ usual, busy, delay, left float64 }{
+		{2, 0.9, 400, 0}, {8, 0.3, 400, 0}, {8, 0.9, 400, 0.86}, {25, 0.3, 400, 0.86}, {25, 0.9, 1000, 0.22}, {25, 0.9, 3000, 0}, {100, 0.9, 400, 1},
+	} {
+		m := newMesh(c.usual, c.usual, c.usual, c.delay)
+		m.busy = c.busy
+		if got := m.run(longLate + time.Second + tick)[3]; math.Abs(got-c.left) > 0.01 {
+			t.Errorf("%+v: the weight is %v after 5 s", c, got)
 		}
 	}
-	m.queuesMs[2] = 500
-	if lost := lostAfter(time.Minute); lost != 2 {
-		t.Errorf("lasting backlogs have taken the weight of %v nodes, and not of two", lost)
+}
+
+func TestABadSpellNearTheLimitTakesNoWeight(t *testing.T) {
+	m := newMesh(12, 12, 12, 12)
+	for range 20 {
+		m.queuesMs[3] = 600
+		m.run(3 * time.Second)
+		m.queuesMs[3] = 12
+		m.run(12 * time.Second)
 	}
-}
-
-func TestABacklogOfALongLateNodeTakesItsWeightInAnOverload(t *testing.T) {
-	m := newMesh(60, 60, 60, 390)
-	m.busy = 0.9
-	m.run(time.Minute)
-	m.behind = []ranges.NodeID{4}
-	want(t, "at once", m.run(tick), 1, 1, 1, 0.75)
-	want(t, "three steps later", m.run(3*stepGap), 1, 1, 1, 0)
-}
-
-func TestNearTheLimitAWeightFallsBySteps(t *testing.T) {
-	m := newMesh(12, 12, 12, 500)
-	want(t, "after a short delay", m.run(2*time.Second), 1, 1, 1, 0.75)
-	want(t, "once it has lasted", m.run(5*time.Second), 1, 1, 1, 0)
-}
-
-func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
-	m := newMesh(4, 4, 4, 4, 150)
-	m.run(2 * time.Second)
-	m.queuesMs[3], m.queuesMs[4] = 12, 4
-	want(t, "in the aftermath", m.run(25*time.Second), 1, 1, 1, 1, 1)
-	m.queuesMs[3] = 30
-	want(t, "with gross lateness in it", m.run(2*time.Second), 1, 1, 1, 0, 1)
+	if m.falls > 0 {
+		t.Errorf("its weight fell %d times", m.falls)
+	}
 }
 
 func TestANodeThatHasRecoveredDoesNotHideAMuchSlowerOne(t *testing.T) {
-	m := newMesh(7, 3, 3, 3, 3)
+	m := newMesh(7, 2, 2, 2, 2)
 	m.run(11 * time.Second)
-	m.queuesMs[0], m.queuesMs[1] = 3, 9
+	m.queuesMs[0], m.queuesMs[1] = 2, 9
 	want(t, "with another that is about as late", m.run(3*time.Second), 0, 1, 1, 1, 1)
 	m.queuesMs[1] = 13
 	want(t, "with one that is much later", m.run(2*time.Second), 0, 0, 1, 1, 1)
@@ -177,7 +178,7 @@ func TestANodeThatHasRecoveredDoesNotHideAMuchSlowerOne(t *testing.T) {
 
 func TestTheLoadThatASlowNodeShedsDoesNotMakeItSeemCured(t *testing.T) {
 	m := newMesh(1, 1, 6)
-	m.run(2 * time.Second)
+	m.run(longLate)
 	copy(m.queuesMs, []float64{6, 6, 11})
 	want(t, "while the others take over", m.run(5*time.Second), 1, 1, 0)
 	want(t, "in the end", m.run(time.Minute), 1, 1, 1)
@@ -192,42 +193,16 @@ func TestAWeightFallsOnlyWhileOthersHaveRoom(t *testing.T) {
 	m := newMesh(2, 2, 2, 150)
 	m.busy = 0.9
 	want(t, "among busy nodes with short queues", m.run(2*time.Second), 1, 1, 1, 0)
-	m = newMesh(60, 60, 60, 390)
+	m = newMesh(60, 60, 60, 170)
 	m.busy = 0.9
 	want(t, "in an overload", m.run(time.Minute), 1, 1, 1, 1)
-	m.queuesMs[3] = 60
-	m.run(tick)
-	m.behind, m.queuesMs[3] = []ranges.NodeID{4}, 390
-	want(t, "with a backlog in an overload", m.run(time.Second), 1, 1, 1, 1)
-	want(t, "once that has lasted", m.run(time.Second), 1, 1, 1, 0.75)
-	want(t, "in the end", m.run(3*stepGap), 1, 1, 1, 0)
+	m.behind = []ranges.NodeID{4}
+	want(t, "with a backlog in an overload", m.run(fallTime+time.Second), 1, 1, 1, 0)
 	during := m.Overloaded(m.now)
 	m.busy = 0.5
 	m.run(overloadLasts)
 	if !during || m.Overloaded(m.now) {
 		t.Errorf("overloaded is %v, and later %v", during, m.Overloaded(m.now))
-	}
-}
-
-// A node that is slow only while it leads must not be tried again at the same short intervals.
-func TestEachRelapseKeepsTheWeightDownForLonger(t *testing.T) {
-	m := newMesh(2, 2, 2)
-	wait := func() (waited time.Duration) {
-		m.queuesMs[2] = 50
-		m.run(2 * time.Second)
-		m.queuesMs[2] = 2
-		for m.run(time.Second)[2] < 1 && waited < time.Hour {
-			waited += time.Second
-		}
-		return waited
-	}
-	first, second, third := wait(), wait(), wait()
-	if second < first*3/2 || third < second*3/2 {
-		t.Errorf("it waited %v, %v and %v", first, second, third)
-	}
-	m.run(5 * time.Minute)
-	if again := wait(); again > first {
-		t.Errorf("after five good minutes it waited %v, and at first %v", again, first)
 	}
 }
 
@@ -303,11 +278,7 @@ func TestReliefDoesNotRunAwayNearTheLimit(t *testing.T) {
 func TestEmptyNewcomersDoNotRaiseTheBudget(t *testing.T) {
 	m := newMesh(slices.Concat(slices.Repeat([]float64{400}, 10), slices.Repeat([]float64{14}, 70))...)
 	clear(m.replicas[48:])
-	lost := 0.0
-	for _, weight := range m.run(20 * time.Second) {
-		lost += 1 - weight
-	}
-	if lost != 4 {
-		t.Errorf("48 full nodes and 32 empty ones lost the weight of %v", lost)
+	if sum := lost(m.run(20 * time.Second)); sum != 4 {
+		t.Errorf("48 full nodes and 32 empty ones lost the weight of %v", sum)
 	}
 }

@@ -53,13 +53,14 @@ func (t *Tracker) blames(p *Peer, state health.State) bool {
 		return false
 	}
 	// Links count by their ranges, so nodes that have just joined, and have nothing to do, do not set the standard.
-	all, dwarfed := 0, 0
+	// A peer that is merely late is left alone unless the others are calm. Near the limit, heirs with cold caches would be next.
+	all, dwarfed, stuck := 0, 0, p.link.Swamped() && p.link.Backlogged() || p.finding == health.Backlogged
 	for _, other := range t.links {
 		if other == p {
 			continue
 		}
 		all += other.shared
-		if p.link.Dwarfs(&other.link) {
+		if p.link.Dwarfs(&other.link) && (stuck || other.link.Calm()) {
 			dwarfed += other.shared
 		}
 	}

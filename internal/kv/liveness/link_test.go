@@ -92,7 +92,8 @@ func TestAPeerIsBlamedOnlyBesideTheOthers(t *testing.T) {
 		want  health.Finding // Of the last.
 	}{
 		"mildly slow":               {[]fakePeer{queues(2 * ms), queues(6 * ms)}, health.Prompt},
-		"near its limit":            {[]fakePeer{queues(30 * ms), queues(450 * ms)}, health.Slow},
+		"near its limit":            {[]fakePeer{queues(30 * ms), queues(450 * ms)}, health.Prompt},
+		"late beside calm ones":     {[]fakePeer{queues(8 * ms), queues(450 * ms)}, health.Slow},
 		"backlogged":                {[]fakePeer{queues(2 * ms), queues(1100 * ms)}, health.Backlogged},
 		"one of two slow ones":      {[]fakePeer{queues(ms), queues(ms), queues(150 * ms), queues(150 * ms)}, health.Slow},
 		"the main partner":          {[]fakePeer{joiner, queues(150 * ms)}, health.Slow},
@@ -220,6 +221,22 @@ func TestPeersThatShareLittleAreNotMost(t *testing.T) {
 		}
 		if got := tracker.Deposed(); got != want {
 			t.Errorf("with three of five peers that share %d ranges each, deposed is %v", shared, got)
+		}
+	}
+}
+
+func TestNearTheLimitOnlyAStuckNodeIsDeposed(t *testing.T) {
+	for growth, deposed := range map[time.Duration]bool{50 * ms: false, 100 * ms: true} { // Of its queue, in every 100 ms.
+		o := observe(queues(15*ms), queues(15*ms))
+		o.run(2 * time.Second)
+		worst := health.Prompt
+		for range 60 {
+			o.fakes[1].queue += growth
+			o.fakes[1].deaf = deposed
+			worst = max(worst, o.run(100 * ms)[1])
+		}
+		if (worst == health.Backlogged) != deposed || !deposed && worst != health.Prompt {
+			t.Errorf("with a queue that grows by %v, the finding is %v", growth, worst)
 		}
 	}
 }

@@ -39,3 +39,24 @@ func TestOnlyASmallNodeLendsToALargeTransaction(t *testing.T) {
 		t.Errorf("a minute later it is %d", loan)
 	}
 }
+
+func TestTheRowCacheLendsToAHeapWithABacklog(t *testing.T) {
+	b := newBudget(256 << 20)
+	limit := b.goLimit()
+	if calm, helped := b.backlogLoan(limit/2, 0, 0), b.backlogLoan(limit*3/4, limit/2, 0); calm != 0 || helped != 0 {
+		t.Errorf("heaps that have room borrow %d and %d", calm, helped)
+	}
+	if loan := b.backlogLoan(limit*5/8, 0, 0); loan != limit/4 {
+		t.Errorf("a crowded heap borrows %d, and not %d", loan, limit/4)
+	}
+	loan := b.backlogLoan(10*limit, 0, 0)
+	if next := b.backlogLoan(0, 0, loan); loan != b.rows/2 || next < loan*9/10 {
+		t.Errorf("a full heap borrows %d of %d, and then %d", loan, b.rows, next)
+	}
+	for range 2 * time.Minute / lookInterval {
+		loan = b.backlogLoan(0, 0, loan)
+	}
+	if loan > b.rows/1000 {
+		t.Errorf("two minutes later it still has %d", loan)
+	}
+}
