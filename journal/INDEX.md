@@ -812,6 +812,7 @@ Written by `go run ./tools/journal`.
 - [A pipelined write passes a `DEL` of several keys that gets `TRYAGAIN`](bugs/write-passes-a-refused-del.md)
 - [A write that arrived while its node was paused passed one that then got `TRYAGAIN`](bugs/write-passes-after-a-pause.md)
 - [A Redis write passed a refused `MSET` whose reply had not left](bugs/write-passes-an-untold-mset.md)
+- [A write waits 3 s twice, and gets no answer within 5](bugs/write-waits-twice.md)
 - [Writes of a Redis pipeline passed earlier ones of their key that got `TRYAGAIN`](bugs/writes-pass-a-refused-one.md)
 - [An address that was heard while there was no planner is kept for ever](bugs/wrong-address-is-kept.md)
 - [The boundaries of `drover split` merged away at once](bugs/wrong-date-undoes-splits.md)

@@ -12,12 +12,14 @@ import (
 )
 
 // proposalTimeout is how long a write may be in the log before its client is told that the outcome is unknown.
-const proposalTimeout = 3 * time.Second
+// One that has waited long to be proposed gets less, so that it has an answer within longestCall of its arrival.
+const proposalTimeout, longestCall = 3 * time.Second, 4 * time.Second
 
 // A proposal is an entry of this term whose clients are waiting.
 type proposal struct {
 	index    ranges.Index
 	at       clock.Time
+	giveUpAt clock.Time
 	agreed   clock.Time // The same moment, by the clock that ages keys.
 	earliest clock.Time // Of the deadlines of its writes, and of those of later proposals.
 	calls    []call     // One for each write of the entry, in order.
@@ -88,14 +90,16 @@ func (ps *proposals) publish() {
 
 func (ps *proposals) add(index ranges.Index, agreed clock.Time, calls []call) {
 	p := proposal{index: index, at: ps.Now(), agreed: agreed, earliest: clock.Never, calls: calls}
+	p.giveUpAt = p.at.Add(proposalTimeout)
 	for i := range calls {
+		p.giveUpAt = min(p.giveUpAt, calls[i].arrived.Add(longestCall))
 		p.earliest = min(p.earliest, calls[i].req.Deadline)
 	}
 	for i := len(ps.waiting) - 1; i >= 0 && ps.waiting[i].earliest > p.earliest; i-- {
 		ps.waiting[i].earliest = p.earliest
 	}
 	ps.waiting = append(ps.waiting, p)
-	ps.Due(ps.waiting[0].at.Add(proposalTimeout))
+	ps.Due(ps.waiting[0].giveUpAt)
 }
 
 // claim returns the calls that wait for the entry that has just been applied, if this replica proposed it.
@@ -111,7 +115,7 @@ func (ps *proposals) claim() []call {
 
 // drive gives up the writes and the reads that have waited too long, and puts the reads whose entries have been applied back in their queue.
 func (ps *proposals) drive(cs *calls) {
-	for len(ps.waiting) > 0 && ps.Due(ps.waiting[0].at.Add(proposalTimeout)) {
+	for len(ps.waiting) > 0 && ps.Due(ps.waiting[0].giveUpAt) {
 		ps.listKeys()
 		ps.givenUp, ps.givenUpEarliest = ps.waiting[0].index, ps.earliest()
 		ps.waiting[0].giveUp(cs)
