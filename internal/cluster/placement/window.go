@@ -42,7 +42,7 @@ func (w *window) note(since, now clock.Time, prompt time.Duration, least int) {
 	case took <= prompt-promptStart/10:
 		w.moves = min(w.moves+1, mostWindow)
 	case took > prompt && since >= w.shrankAt: // Earlier moves say nothing of the present window.
-		w.moves, w.shrankAt = max(w.moves/int(1+took/prompt), min(least, w.moves)), now
+		w.moves, w.shrankAt = max(w.moves/int(1+took/prompt), least), now
 	}
 }
 
@@ -71,6 +71,9 @@ func (ri *rangeInfo) noteStart(now clock.Time, p *Planner) {
 	}
 	queues := promptStart/3 + promptStart*time.Duration(min(ri.Bytes, pacedBytes))/pacedBytes
 	least := int(min(max(p.meanBytes/keptBytes, leastWindow), keptWindow))
+	if now.Sub(f.since) >= moveExpiry { // An order that is never carried out shows more than lateness.
+		least = leastWindow
+	}
 	unreported := time.Duration(p.members) * time.Second / ReportsPerSecond
 	for _, n := range [...]*node{f.to, f.from} {
 		if n != nil {

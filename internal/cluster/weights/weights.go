@@ -86,7 +86,7 @@ type node struct {
 
 	lost    float64 // Of its weight.
 	sick    bool
-	lateFor time.Duration // Up to longLate. Being prompt takes half as much off it.
+	lateFor time.Duration // Up to longLate. Being prompt takes it down again.
 }
 
 // Of returns a node's weight, from 0 to 1, and whether it is far too late, or accused, at this moment.
@@ -259,7 +259,11 @@ func (n *node) why(f finding) string {
 func (n *node) weigh(elapsed time.Duration, f finding) {
 	n.sick = f.sick
 	if !f.late {
-		n.lateFor = max(n.lateFor-elapsed/2, 0)
+		forgiven := elapsed / 2
+		if n.lost == 0 { // Short spells are not to add up.
+			forgiven = 3 * elapsed
+		}
+		n.lateFor = max(n.lateFor-forgiven, 0)
 		if n.lateFor == 0 {
 			n.lost = max(n.lost-elapsed.Seconds()/riseTime.Seconds(), 0)
 		}
