@@ -186,6 +186,7 @@ Written by `go run ./tools/journal`.
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
 - [An independent attack on the proofs of limits](measurements/proofs-of-limits.md)
 - [`quarter` with cheap reads](measurements/quarter-with-cheap-reads.md)
+- [`quarter` with fewer rules](measurements/quarter-with-fewer-rules.md)
 - [The main job on 20 cloud VMs of 4 cores](measurements/quarter.md)
 - [Faults on real machines](measurements/real-machines.md)
 - [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)
