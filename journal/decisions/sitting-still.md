@@ -56,6 +56,7 @@ Rules 1, 2 and 3 were not run apart on processes. These runs came before [the be
 | A margin of 7 ms leaves room for nodes that gather their work | Two scripts require relief for an idle node that is stopped for 25% | The margin grows with how busy the node is |
 | Calm peers justify a short wait for any late node | Amid noise, 6 to 10 weights fell in five minutes | Only for a sick one, or beside peers with no queue |
 | Writes show that there are clients | The planner's own writes count too. After a restart of very slow nodes, one lost its weight for the planner's transfers, and 90 ranges held 144 elections | It takes over four writes in a second. That scene still exceeds its limit in 3 draws of 10, and did in 4 |
+| A calm peer is one with little lateness | That counts its syncs, so a stalled disk at one node hid a slow leader at another. A kept bug went unnoticed | Only its queue counts |
 | One node in twenty is enough | With two weak nodes of six, the second refused requests for as long as the load lasted | Twice as many, if they are over 100 ms behind |
 
 ## What it costs

@@ -27,7 +27,7 @@ const (
 	// longer than Probation, so that by then its voters that are still behind are known.
 	Recovery = Limit / 2
 
-	// Calm is the most Lateness of a node that has all the room for another's leaders. One that gathers its work stays within it.
+	// Calm is the longest queue of a node that has all the room for another's leaders. One that gathers its work stays within it.
 	Calm = 8 * time.Millisecond
 )
 

@@ -169,8 +169,16 @@ func (l *Link) Dwarfs(other *Link) bool {
 	return l.queue > factor*max(other.queue, other.windows[1].queue)
 }
 
-// Calm reports whether the peer has room for another's leaders.
-func (l *Link) Calm() bool { return max(l.Lateness(), l.queue) <= Calm }
+// Calm reports whether the peer has no queue to speak of, now and in most of the last second. Its disk does not count.
+func (l *Link) Calm() bool {
+	long := 0
+	for _, w := range l.windows[1:] {
+		if w.queue > Calm {
+			long++
+		}
+	}
+	return l.queue <= Calm && 2*long < len(l.windows)-1
+}
 
 // Delay returns how long the peer may take to acknowledge an append, if that is over a second and its queue
 // is moving. Answers are then late by little and by much in turn, so it is the longest since they became that late.
