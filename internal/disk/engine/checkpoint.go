@@ -52,10 +52,10 @@ func (s *shelves) keepCheckpoints() {
 			return
 		case <-s.checkpointDue:
 		case <-looks.C:
-			// A disk that is only nearly full could not bear the wear while it is written to.
-			c, now := db.conditions(), db.queue.written.Load()
-			_ = s.store.SetThrifty(c.Full || c.RoomBytes < 0 && now == written) // Whoever writes next meets the error.
+			now := db.queue.written.Load()
+			s.quiet.Store(now == written)
 			written = now
+			s.setMood()
 			stats := s.noteSize()
 			if stats.RetiredBytes == 0 {
 				tidyAt = time.Now()
@@ -252,6 +252,7 @@ func (s *shelves) install(group []*ingestion) error {
 	db := s.db
 	s.saving.Lock()
 	defer s.saving.Unlock()
+	s.noteMove()
 	var records heldRecords
 	var installed bool
 	for _, in := range group {

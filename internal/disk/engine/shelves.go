@@ -48,8 +48,10 @@ type shelves struct {
 	onTheirWay    atomic.Pointer[[]byte] // The changes of records of the open checkpoint.
 	checkpointDue wake.Signal
 
-	described   <-chan struct{} // Closed once a new store's description is durable. Nil for any other.
-	needed      []ranges.Span   // What the store needed of Pebble's data when it opened.
+	described   <-chan struct{}           // Closed once a new store's description is durable. Nil for any other.
+	needed      []ranges.Span             // What the store needed of Pebble's data when it opened.
+	movedAt     atomic.Pointer[time.Time] // Of the last drop or stage.
+	quiet       atomic.Bool               // No batch came between the last two looks.
 	liveBytes   atomic.Int64
 	stagedBytes atomic.Int64
 }
@@ -208,6 +210,9 @@ func (s *shelves) commit(l *layer) error {
 	if l.last == 0 {
 		return nil
 	}
+	if len(l.dropped()) > 0 {
+		s.noteMove()
+	}
 	for _, d := range l.dropped() {
 		if err := s.store.Drop(shelvedSpan(d.home.Space, d.span)); err != nil {
 			return err
@@ -252,6 +257,22 @@ func (s *shelves) settle(l *layer) {
 	if delay := s.store.Delay(l.bytes); delay > 0 && !db.closing.Load() {
 		db.sleep(min(delay, longestDelay))
 	}
+}
+
+func (s *shelves) noteMove() {
+	s.movedAt.Store(new(time.Now()))
+	s.setMood()
+}
+
+func (s *shelves) setMood() {
+	c, stats, movedAt, mood := s.db.conditions(), s.store.Stats(), s.movedAt.Load(), shelf.Usual
+	switch {
+	case c.Full || c.RoomBytes < 0 && s.quiet.Load(): // A disk that is only nearly full could not bear the wear while it is written to.
+		mood = shelf.Thrifty
+	case movedAt != nil && time.Since(*movedAt) < leavingFor && c.RoomBytes > stats.FileBytes/4 && stats.FileBytes-stats.TrayBytes < 4*stats.BaseBytes:
+		mood = shelf.Patient
+	}
+	_ = s.store.SetMood(mood) // Whoever writes next meets the error.
 }
 
 func (s *shelves) noteSize() shelf.Stats {

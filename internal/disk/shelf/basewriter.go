@@ -73,6 +73,9 @@ func (w *baseWriter) beginBlock(key, last []byte) {
 		w.open = &newBase{base: &base{}, start: string(key)}
 		w.open.index.owner = w.dir.lastNumber.Add(1)
 		w.bases = append(w.bases, w.open)
+		if w.out == nil {
+			w.out = w.dir.takeBuffer()
+		}
 	} else {
 		key = key[:sorted.Shared(last, key)+1]
 	}
@@ -159,6 +162,24 @@ func (w *baseWriter) discard() {
 			b.file.endWriting()
 			b.file.unpin()
 		}
+		w.dir.returnBuffer(&b.held)
 	}
+	w.dir.returnBuffer(&w.out)
 	w.bases = nil
+}
+
+// takeBuffer returns room for a small base, or for as much of a larger one as is written at a time.
+// To grow one for each of many small stages would cost more than all else that they do.
+func (d *directory) takeBuffer() []byte {
+	if b, ok := d.buffers.Get().(*[]byte); ok {
+		return (*b)[:0]
+	}
+	return make([]byte, 0, d.opts.smallBaseBytes()*9/8)
+}
+
+func (d *directory) returnBuffer(b *[]byte) {
+	if *b != nil {
+		d.buffers.Put(new(*b))
+		*b = nil
+	}
 }

@@ -17,6 +17,8 @@ const (
 	slowDeletes = 4096
 	// So many shelves are never too many.
 	fewShelves = 64
+	// And so many more, for a patient store. They add 0.1 s to a checkpoint.
+	patientShelves = 4096
 )
 
 // Chores are what the store knows of the folds that it should make. They are under the writing lock.
@@ -28,8 +30,9 @@ type chores struct {
 	// After a search for small neighbours has found none, there is no other until there are more shelves than this.
 	searchedAt int
 
-	spillFailed, thrifty bool
-	folds, carries       int64
+	mood           Mood
+	spillFailed    bool
+	folds, carries int64
 }
 
 func (s *Store) excessBytes(h *shelf) int64 {
@@ -43,7 +46,7 @@ func (s *Store) excessBytes(h *shelf) int64 {
 func (s *Store) hollow(h *shelf) bool {
 	base, later := h.contents.baseSize, h.contents.later()
 	freed := h.contents.deletedBytes()
-	if s.chores.thrifty && freed > base.Bytes/thriftyShare {
+	if s.chores.mood == Thrifty && freed > base.Bytes/thriftyShare {
 		return true
 	}
 	return 4*later.deletes > base.Pairs+later.keys-later.deletes && (later.deletes >= slowDeletes || freed >= s.opts.smallBaseBytes())
@@ -53,7 +56,7 @@ func (s *Store) noteChores(h *shelf) {
 	switch c := &s.chores; {
 	case h.unfoldable:
 		c.unfoldable.Set(h.span.Start, h)
-	case h.wanted || s.excessBytes(h) > 0 || s.hollow(h):
+	case h.wanted || s.excessBytes(h) > 0 || s.hollow(h) || c.mood != Patient && h.contents.base != nil && h.contents.base.file.sparse:
 		c.due.Set(h.span.Start, h)
 	case h.contents.base != nil && h.contents.base.frozen():
 		c.frozen.Set(h.span.Start, h)
@@ -152,7 +155,7 @@ func (s *Store) nextFold() *fold {
 		}
 	}
 	due, mayGrow := s.nextDue(), s.mayGrow(stats)
-	if mayGrow && (due == nil || !s.chores.thrifty && stats.trayPressure > max(1, stats.growthPressure)) {
+	if mayGrow && (due == nil || s.chores.mood != Thrifty && stats.trayPressure > max(1, stats.growthPressure)) {
 		if f := s.nextClearing(); f != nil {
 			return f
 		}
@@ -195,6 +198,9 @@ func (s *Store) tooManyTrays() bool {
 // If there are so many, three quarters of them are small.
 func (s *Store) tooManyShelves() bool {
 	most := fewShelves + 16*(s.sums.baseBytes+s.sums.laterBytes)/s.opts.ShelfBytes
+	if s.chores.mood == Patient {
+		most += patientShelves
+	}
 	return s.shelves.Len() > max(int(most), s.chores.searchedAt)
 }
 

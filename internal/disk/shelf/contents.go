@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/shelf/resident"
 	"github.com/drover-kv/drover/internal/disk/shelf/sorted"
 )
 
@@ -29,6 +30,16 @@ func (c *contents) eachFile(visit func(*file)) {
 	}
 	for _, f := range c.trays {
 		visit(f)
+	}
+}
+
+// eachSlot visits those of c's index and tiers.
+func (c *contents) eachSlot(visit func(*resident.Slot[sorted.Run])) {
+	if c.base != nil {
+		visit(&c.base.loaded)
+	}
+	for _, t := range c.tiers {
+		visit(t.loaded)
 	}
 }
 

@@ -75,6 +75,7 @@ type directory struct {
 	opts       *Options
 	lastNumber atomic.Uint64 // Of files and bases.
 	handles    resident.Pool[handle]
+	buffers    sync.Pool // Of writers of bases.
 	closed     atomic.Bool
 	created    atomic.Bool // A name may not be durable yet.
 

@@ -47,7 +47,7 @@ func foldRate(stats *Stats, intake float64) float64 {
 	// A tray is cleared at twice the mean size. Its shelves' bases are then read and written, and it is read.
 	perByte := 1 + max(float64(stats.BaseBytes)/float64(max(stats.TrayBytes, stats.trayRoom/16)), 1)
 	rate := max(intake*perByte, leastFoldRate) * math.Pow(min(max(stats.Pressure, 0.9), 4), 6)
-	if stats.thrifty {
+	if stats.Mood == Thrifty {
 		return max(rate, thriftyFoldRate)
 	}
 	return rate

@@ -406,7 +406,7 @@ func audit(t testing.TB, s *Store) {
 			other.sums.baseFileBytes += f.size.Load()
 		}
 	}
-	if reached != "" || other.sums != s.sums || !maps.Equal(other.unsaved, s.unsaved) || buffered != len(s.buffered) {
+	if reached != "" || other.sums != s.sums || !maps.Equal(other.sharers, s.sharers) || !maps.Equal(other.unsaved, s.unsaved) || buffered != len(s.buffered) {
 		t.Fatalf("the shelves end at %q, and the sums are\n%+v, not\n%+v", reached, s.sums, other.sums)
 	}
 	a, b := &s.chores, &other.chores

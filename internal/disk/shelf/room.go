@@ -12,14 +12,26 @@ const (
 	shrinkingRoom = 2
 )
 
-// SetThrifty says whether room matters more than wear, as it does on a full disk. A caller whose Options have
-// Spare must call it now and then in any case, since folds that wait for room look again only after some change.
-func (s *Store) SetThrifty(thrifty bool) error {
+// A Mood says how much the store cares for room.
+type Mood uint8
+
+const (
+	Usual Mood = iota
+	// Thrifty is for a full disk, where room matters more than wear.
+	Thrifty
+	// Patient is for a time of drops and stages, on a disk that has room. The store then leaves the holes and the small shelves
+	// that those make, since more are coming, and what it folded now might be the next to go.
+	Patient
+)
+
+// SetMood changes what is folded from now on. A caller whose Options have Spare must
+// call it now and then in any case, since folds that wait for room look again only after some change.
+func (s *Store) SetMood(mood Mood) error {
 	return s.change(func() error {
-		if s.chores.thrifty == thrifty {
+		if s.chores.mood == mood {
 			return nil
 		}
-		s.chores.thrifty = thrifty
+		s.chores.mood = mood
 		for _, h := range s.shelves.Values() {
 			s.chores.forget(h)
 			s.noteChores(h)
@@ -40,7 +52,7 @@ func (s *Store) nextDue() (next *shelf) {
 		if next == nil || gain(h) > gain(next) {
 			next = h
 		}
-		return s.chores.thrifty
+		return s.chores.mood == Thrifty
 	})
 	return next
 }
@@ -51,7 +63,7 @@ func (s *Store) mayGrow(stats *Stats) bool { return stats.spare >= shrinkingRoom
 // traysTooLarge reports whether trays are to be cleared for the sake of room.
 func (s *Store) traysTooLarge(stats *Stats) bool {
 	most := int64(clearingFrom * float64(stats.trayRoom))
-	if s.chores.thrifty {
+	if s.chores.mood == Thrifty {
 		most = min(most, max(stats.BaseBytes/thriftyShare, s.opts.smallBaseBytes()))
 	}
 	return stats.TrayBytes-stats.StuckBytes >= max(most, 1)

@@ -92,6 +92,7 @@ func (s *Store) takeBases(w *baseWriter, use func([]*newBase)) error {
 	for _, b := range bases {
 		s.own(b.file)
 		s.runs.Put(&b.loaded, b.run)
+		s.dir.returnBuffer(&b.held)
 	}
 	use(bases)
 	for _, b := range bases {

@@ -21,6 +21,7 @@ type Stats struct {
 	// ShortOfMemory says that memory and not room decides when to fold, so more is written, or that reads must load indexes again.
 	ShortOfMemory bool
 
+	Mood Mood
 	// Pressure is about 1 while folds keep up. They hurry above that, and writers are slowed above 1.5.
 	Pressure float64
 	// WantsCheckpoint says that one would free much room, or shorten the next start.
@@ -29,7 +30,6 @@ type Stats struct {
 	Reads, ReadBytes, WrittenBytes, SpilledBytes, FoldedBytes int64
 	Folds, Carries, Loads                                     int64
 
-	thrifty                      bool
 	spare, trayRoom, listRoom    int64
 	trayPressure, growthPressure float64
 }
@@ -67,7 +67,10 @@ func (s *Store) currentStats() *Stats {
 		trayRoom: max(int64(o.TrayShare*float64(sums.baseBytes)), o.leastTrayBytes()),
 		listRoom: max(o.residentBytes()*4/5-sums.indexBytes, o.residentBytes()/4, 1),
 	}
-	stats.spare, stats.thrifty = o.Spare(), s.chores.thrifty
+	stats.spare, stats.Mood = o.Spare(), s.chores.mood
+	if stats.Mood == Patient { // A drop frees nothing of trays, so it must not take their room.
+		stats.trayRoom = max(stats.trayRoom, int64(o.TrayShare*float64(sums.baseFileBytes)))
+	}
 	stats.trayRoom = min(stats.trayRoom, max(stats.spare, o.leastTrayBytes()))
 	for _, f := range s.trays {
 		stats.TrayBytes += f.size.Load()
@@ -83,7 +86,7 @@ func (s *Store) currentStats() *Stats {
 	}
 	stats.Pressure = max(stats.trayPressure, stats.growthPressure)
 	stats.ShortOfMemory = memory > max(room, clearingFrom*3/4) || sums.indexBytes+sums.listBytes > o.residentBytes()
-	stats.WantsCheckpoint = s.checkpoints.retiredBytes > stats.trayRoom/8 || stats.thrifty && s.checkpoints.retiredBytes > 0 ||
+	stats.WantsCheckpoint = s.checkpoints.retiredBytes > stats.trayRoom/8 || stats.Mood == Thrifty && s.checkpoints.retiredBytes > 0 ||
 		len(s.checkpoints.keptStages) > manyKeptStages
 	return stats
 }

@@ -42,6 +42,7 @@ type Store struct {
 	buffered    map[*shelf]struct{} // Those whose buffers have memory.
 	unsaved     map[*shelf]struct{} // Those with runs.
 	sums        sums
+	sharers     map[*resident.Slot[sorted.Run]]int64 // How many shelves have each index and tier.
 	chores      chores
 	checkpoints checkpoints
 	builder     runBuilder
@@ -93,6 +94,7 @@ func newStore(opts Options) *Store {
 	s := &Store{
 		opts: opts.withDefaults(), files: map[uint64]*file{}, trays: map[uint64]*file{},
 		buffered: map[*shelf]struct{}{}, unsaved: map[*shelf]struct{}{}, choreWanted: wake.NewSignal(),
+		sharers: map[*resident.Slot[sorted.Run]]int64{},
 	}
 	s.dir, s.columns = newDirectory(&s.opts), make([]*file, s.opts.Columns)
 	s.runs.Limit, s.runs.Cost = s.opts.residentBytes(), (*sorted.Run).MemoryBytes
@@ -202,6 +204,12 @@ func (s *Store) leave(h *shelf) {
 
 func (s *Store) count(h *shelf, sign int64) {
 	c, sums, later := h.contents, &s.sums, h.contents.later()
+	c.eachSlot(func(slot *resident.Slot[sorted.Run]) {
+		s.sharers[slot] += sign
+		if s.sharers[slot] == 0 {
+			delete(s.sharers, slot)
+		}
+	})
 	if b := c.base; b != nil {
 		b.file.liveBytes += sign * c.baseSize.Bytes
 		sums.baseBytes += sign * c.baseSize.Bytes
@@ -242,7 +250,7 @@ func (s *Store) setContents(h *shelf, c *contents) {
 		h.stopUsing(old)
 		h.use(c)
 	}
-	s.letGo(old, c)
+	s.letGo(old)
 }
 
 // swap puts fresh shelves in place of old ones with the same keys, all at once.
@@ -256,7 +264,6 @@ func (s *Store) swap(old, fresh []*shelf) {
 		h.show()
 	}
 	s.showing.Unlock()
-	var heirs []*contents
 	for _, h := range old {
 		s.leave(h)
 		h.stopUsing(h.contents)
@@ -265,25 +272,20 @@ func (s *Store) swap(old, fresh []*shelf) {
 	for _, h := range fresh {
 		s.enter(h)
 		h.use(h.contents)
-		heirs = append(heirs, h.contents)
 	}
 	for _, h := range old {
-		s.letGo(h.contents, heirs...)
+		s.letGo(h.contents)
 	}
 }
 
-// letGo frees the memory of what old had and its heirs lack, and the files that nobody uses any more.
-// If a view or another shelf still needs such memory, it loads it again.
-func (s *Store) letGo(old *contents, heirs ...*contents) {
-	if old.base != nil && !slices.ContainsFunc(heirs, func(c *contents) bool { return c.base == old.base }) {
-		s.runs.Forget(&old.base.loaded)
-	}
-	for _, t := range old.tiers {
-		isIt := func(other tier) bool { return other.loaded == t.loaded }
-		if !slices.ContainsFunc(heirs, func(c *contents) bool { return slices.ContainsFunc(c.tiers, isIt) }) {
-			s.runs.Forget(t.loaded)
+// letGo frees the memory of what old had and no shelf has now, and the files that nobody uses any more.
+// If a view still needs such memory, it loads it again.
+func (s *Store) letGo(old *contents) {
+	old.eachSlot(func(slot *resident.Slot[sorted.Run]) {
+		if s.sharers[slot] == 0 {
+			s.runs.Forget(slot)
 		}
-	}
+	})
 	old.eachFile(s.review)
 }
 
@@ -313,7 +315,7 @@ func (s *Store) review(f *file) {
 	case f.kind == baseFile && !f.sparse && size-f.liveBytes > max(size/3, s.opts.smallBaseBytes()):
 		f.sparse = true
 		for _, h := range inOrder(f.users) {
-			s.amend(h, func() { h.wanted = true })
+			s.amend(h, func() {})
 		}
 	}
 }
