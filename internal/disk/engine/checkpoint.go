@@ -45,15 +45,15 @@ func (s *shelves) keepCheckpoints() {
 	db := s.db
 	looks := time.NewTicker(roomCheckGap)
 	defer looks.Stop()
-	var written uint64 // At the last look.
+	var written int64 // At the last look.
 	for tidyAt := time.Now(); db.Err() == nil; {
 		select {
 		case <-db.stopped:
 			return
 		case <-s.checkpointDue:
 		case <-looks.C:
-			now := db.queue.written.Load()
-			s.quiet.Store(now == written)
+			now := db.committer.bytes.Load()
+			s.quiet.Store(float64(now-written) < quietBytesPerS*roomCheckGap.Seconds())
 			written = now
 			s.setMood()
 			stats := s.noteSize()

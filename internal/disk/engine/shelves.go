@@ -51,7 +51,7 @@ type shelves struct {
 	described   <-chan struct{}           // Closed once a new store's description is durable. Nil for any other.
 	needed      []ranges.Span             // What the store needed of Pebble's data when it opened.
 	movedAt     atomic.Pointer[time.Time] // Of the last drop or stage.
-	quiet       atomic.Bool               // No batch came between the last two looks.
+	quiet       atomic.Bool               // Next to nothing was written between the last two looks.
 	liveBytes   atomic.Int64
 	stagedBytes atomic.Int64
 }
@@ -158,7 +158,8 @@ func (s *shelves) options() shelf.Options {
 	options := shelf.Options{
 		FS:  shelvesFS{db.inspector.ReadingShelves(func(file vfs.File) vfs.File { return meteredFile{file, db} }), s},
 		Dir: db.dir, MemoryBytes: max((o.MemoryBytes+o.RowCacheBytes)/2, 4<<20), OpenFiles: o.openFileBudget() / 2, ShelfBytes: min(32<<20, max(o.MemoryBytes/2, 1<<20)),
-		Frozen: frozenData{db}, Remove: s.remove, OnTrouble: s.troubled, TroublePause: 10 * retryPause, OnCheckpointWanted: s.checkpointDue.Raise,
+		BusyTrayBytes: 8 * o.MemtableBytes(), // As much as Pebble keeps in level 0.
+		Frozen:        frozenData{db}, Remove: s.remove, OnTrouble: s.troubled, TroublePause: 10 * retryPause, OnCheckpointWanted: s.checkpointDue.Raise,
 	}
 	if reserve := o.Room().Reserve; reserve > 0 {
 		options.ShelfBytes = min(options.ShelfBytes, max(reserve/8, 1<<20)) // A fold must fit in a part of it.
@@ -271,6 +272,8 @@ func (s *shelves) setMood() {
 		mood = shelf.Thrifty
 	case movedAt != nil && time.Since(*movedAt) < leavingFor && c.RoomBytes > stats.FileBytes/4 && stats.FileBytes-stats.TrayBytes < 4*stats.BaseBytes:
 		mood = shelf.Patient
+	case s.quiet.Load():
+		mood = shelf.Quiet
 	}
 	_ = s.store.SetMood(mood) // Whoever writes next meets the error.
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	. "github.com/drover-kv/drover/internal/disk/engine/enginetest"
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
@@ -244,4 +245,30 @@ func TestAConversionSurvivesAPowerCutAtAnyStep(t *testing.T) {
 		}
 		Must(t, db.Close())
 	}
+}
+
+// New keys lie in trays, and a tray goes only once all its shelves have grown by what they have in it. The reserve has no room for that.
+func TestShelvesThatHaveFilledTheirDiskGiveBackWhatIsDeleted(t *testing.T) {
+	t.Parallel() // It mostly waits for the brake.
+	const size, reserve = 128 << 20, 8 << 20
+	s := &stock{t: t, fs: vfs.NewMem(), values: map[string]string{}}
+	Must(t, s.fs.MkdirAll("db", 0o755))
+	var free atomic.Int64
+	look := func() int64 { free.Store(size - s.fileBytes()); return free.Load() }
+	look()
+	db, err := engine.Open("db", engine.Options{FS: s.fs, Layout: engine.OnShelves, MemoryBytes: 32 << 20, Room: func() ranges.Room {
+		return ranges.Room{Free: free.Load(), Margin: 2 * reserve, Reserve: reserve}
+	}})
+	Must(t, err)
+	defer db.Close()
+	s.db = db
+	for rng := rand.New(rand.NewPCG(1, 1)); look()-db.UnwrittenBytes() > reserve; {
+		for range 100 {
+			s.put(stockKey(rng.IntN(stockRanges), rng.IntN(1e7)), "")
+		}
+	}
+	s.deleteEndingIn("01")
+	live := int64(len(s.values) * stockValueBytes)
+	Eventually(t, "the room comes back", func() bool { return size-look() < live*11/10 })
+	s.shrinks(1.1)
 }

@@ -149,6 +149,9 @@ func (s *Store) Sweep() error { return s.dir.sweep(s.dir.closed.Load) }
 
 func (s *Store) nextFold() *fold {
 	stats := s.currentStats()
+	if stats.awaitsCheckpoint() {
+		return nil
+	}
 	if stats.Pressure < brakingFrom {
 		if f := s.nextTrim(); f != nil {
 			return f
@@ -181,6 +184,9 @@ func (s *Store) nextFold() *fold {
 // hasChores must be false once nextFold has found none, or Run would spin. The tests' audit checks that.
 func (s *Store) hasChores(stats *Stats) bool {
 	c := &s.chores
+	if stats.awaitsCheckpoint() {
+		return false
+	}
 	return c.due.Len() > 0 || s.mayGrow(stats) && (c.clearing != nil || s.wantsClearing(stats) || s.tooManyShelves() || c.frozen.Len() > 0)
 }
 

@@ -24,6 +24,8 @@ type Options struct {
 	Columns int
 	// TrayShare is how large the trays may be, beside the bases. A byte is written about 1 + 1/(2×TrayShare) times.
 	TrayShare float64
+	// BusyTrayBytes is how much more they may take, unless the store is Quiet. It spares a small store most of its folds.
+	BusyTrayBytes int64
 
 	// Frozen holds the data that Adopt has made part of the store.
 	Frozen Frozen
@@ -75,3 +77,8 @@ func (o *Options) smallBaseBytes() int64 { return o.ShelfBytes / 32 }
 
 // leastTrayBytes keeps a small store from folding all the time.
 func (o *Options) leastTrayBytes() int64 { return 4 * o.ShelfBytes }
+
+// trayBytesFor returns the usual room of trays, beside so many bytes of bases.
+func (o *Options) trayBytesFor(baseBytes int64) int64 {
+	return max(int64(o.TrayShare*float64(baseBytes)), o.leastTrayBytes())
+}

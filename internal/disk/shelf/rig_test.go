@@ -375,6 +375,7 @@ func audit(t testing.TB, s *Store) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	other, reached, buffered := newStore(s.opts), "", 0
+	other.chores.mood = s.chores.mood
 	users, live := map[*file]int{}, map[*file]int64{}
 	for i, h := range s.shelves.Values() {
 		if h.span.Start != reached || isEmpty(h.span) || i > 0 && reached == "" || !h.allShown() {

@@ -17,6 +17,8 @@ type Mood uint8
 
 const (
 	Usual Mood = iota
+	// Quiet is for a time without writes. The store then gives up Options.BusyTrayBytes.
+	Quiet
 	// Thrifty is for a full disk, where room matters more than wear.
 	Thrifty
 	// Patient is for a time of drops and stages, on a disk that has room. The store then leaves the holes and the small shelves
@@ -60,10 +62,17 @@ func (s *Store) nextDue() (next *shelf) {
 // mayGrow reports whether there is room for the folds that may not shrink their bases.
 func (s *Store) mayGrow(stats *Stats) bool { return stats.spare >= shrinkingRoom*s.opts.ShelfBytes }
 
+// awaitsCheckpoint reports whether folds have run so far ahead of the freeing of their files that they might take the room of
+// the very checkpoint that frees them.
+func (stats *Stats) awaitsCheckpoint() bool { return stats.RetiredBytes > max(stats.spare/2, 0) }
+
 // traysTooLarge reports whether trays are to be cleared for the sake of room.
 func (s *Store) traysTooLarge(stats *Stats) bool {
 	most := int64(clearingFrom * float64(stats.trayRoom))
-	if s.chores.mood == Thrifty {
+	switch s.chores.mood {
+	case Quiet:
+		most = min(most, int64(clearingFrom*float64(s.opts.trayBytesFor(stats.BaseBytes))))
+	case Thrifty:
 		most = min(most, max(stats.BaseBytes/thriftyShare, s.opts.smallBaseBytes()))
 	}
 	return stats.TrayBytes-stats.StuckBytes >= max(most, 1)

@@ -64,14 +64,14 @@ func (s *Store) currentStats() *Stats {
 		RetiredBytes: s.checkpoints.retiredBytes, Unfoldable: s.chores.unfoldable.Len(),
 		MemoryBytes: sums.bufferBytes + sums.runBytes, BufferBytes: sums.bufferBytes, IndexBytes: sums.indexBytes, ListBytes: sums.listBytes,
 		LaterBytes: sums.laterBytes, SpilledBytes: sums.spilledBytes, Folds: s.chores.folds, Carries: s.chores.carries,
-		trayRoom: max(int64(o.TrayShare*float64(sums.baseBytes)), o.leastTrayBytes()),
+		trayRoom: o.trayBytesFor(sums.baseBytes),
 		listRoom: max(o.residentBytes()*4/5-sums.indexBytes, o.residentBytes()/4, 1),
 	}
 	stats.spare, stats.Mood = o.Spare(), s.chores.mood
 	if stats.Mood == Patient { // A drop frees nothing of trays, so it must not take their room.
-		stats.trayRoom = max(stats.trayRoom, int64(o.TrayShare*float64(sums.baseFileBytes)))
+		stats.trayRoom = max(stats.trayRoom, o.trayBytesFor(sums.baseFileBytes))
 	}
-	stats.trayRoom = min(stats.trayRoom, max(stats.spare, o.leastTrayBytes()))
+	stats.trayRoom = min(stats.trayRoom+min(o.BusyTrayBytes, max(stats.spare, 0)/8), max(stats.spare, o.leastTrayBytes()))
 	for _, f := range s.trays {
 		stats.TrayBytes += f.size.Load()
 		stats.StuckBytes += f.stuckBytes
@@ -86,7 +86,10 @@ func (s *Store) currentStats() *Stats {
 	}
 	stats.Pressure = max(stats.trayPressure, stats.growthPressure)
 	stats.ShortOfMemory = memory > max(room, clearingFrom*3/4) || sums.indexBytes+sums.listBytes > o.residentBytes()
-	stats.WantsCheckpoint = s.checkpoints.retiredBytes > stats.trayRoom/8 || stats.Mood == Thrifty && s.checkpoints.retiredBytes > 0 ||
-		len(s.checkpoints.keptStages) > manyKeptStages
+	mayWait := max(min(stats.trayRoom/8, stats.spare/4), 0)
+	if stats.Mood == Thrifty {
+		mayWait = 0
+	}
+	stats.WantsCheckpoint = stats.RetiredBytes > mayWait || len(s.checkpoints.keptStages) > manyKeptStages
 	return stats
 }
