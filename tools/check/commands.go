@@ -344,7 +344,7 @@ func (r *run) scanOften(ctx context.Context) {
 			switch {
 			case op.Command != nil:
 				read.Command, read.Reply = []string{"SCAN"}, map[bool]string{true: "1", false: "0"}[returned]
-			case op.Kind != history.Put || strings.Contains(op.Key, "register"):
+			case op.Kind != history.Put || strings.Contains(op.Key, "register") || strings.Contains(op.Key, "churn"):
 				continue
 			case returned:
 				read.Value = op.Value // Ballast and probes have one value each.
