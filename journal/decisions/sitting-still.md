@@ -45,6 +45,7 @@ the moves alone take much of the CPU. Each row is **one run**, beside other work
 | All, with an earlier form of 2 | 1,039 | 30,792 | 1,080 | 168 | 9.2 |
 
 Rules 1, 2 and 3 were not run apart on processes. These runs came before [the beat](the-beat.md).
+**The run without a failure did not repeat.** One of `1736a285`, with the beat, failed 7,236 requests and made 328 moves and 338 elections. Whether chance, the beat or that commit is the cause was not traced.
 
 ## What was tried, and wrong guesses
 | Guess | What showed it wrong | Now |
