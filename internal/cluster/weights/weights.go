@@ -40,8 +40,9 @@ const (
 	// A weight begins to rise once its node has been prompt for twice longLate, and takes riseTime from 0 to 1.
 	riseTime = 12 * time.Second
 
-	// Uneven machines always have a latest. So only one node in excusedOneIn has its weight lowered. Twice as many may if they are
-	// accused, or sick by more than graveDelay, which is where admission control holds a node that refuses requests.
+	// Uneven machines always have a latest. So only one node in excusedOneIn has its weight lowered. Twice as many, besides those that
+	// are recovering, may if they are accused, sick but for their gathering beside peers with room, or sick by more than graveDelay,
+	// which is where admission control holds a node that refuses requests.
 	// Any number of sick ones may while their peers have no queue.
 	excusedOneIn = 20
 	graveDelay   = 100 * time.Millisecond
@@ -128,16 +129,19 @@ func (w *Weights) Review(now clock.Time, reports []Node) (changes []Change) {
 	}
 	// Those that have lost weight keep their places, and the latest get the rest.
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Or(cmp.Compare(b.lost, a.lost), cmp.Compare(b.delay, a.delay)) })
-	places, lowered := max(filled(nodes)/excusedOneIn, 1), 0
+	places, lowered, stillLate := max(filled(nodes)/excusedOneIn, 1), 0, 0
 	for _, n := range nodes {
 		was, f := n.lost, n.compare()
-		placed := lowered < places || f.grave && lowered < 2*places || f.sick && f.usual <= margin && n.delay > margin
+		placed := lowered < places || f.grave && stillLate < 2*places || f.sick && f.usual <= margin && n.delay > margin
 		if !placed && !mutant.On("weights-have-no-budget") {
 			f.late, f.sick = false, false
 		}
 		n.weigh(elapsed, f)
 		if n.lost > 0 {
 			lowered++
+		}
+		if n.lost > 0 && f.late {
+			stillLate++
 		}
 		switch {
 		case was == 0 && n.lost > 0:
@@ -211,7 +215,7 @@ type finding struct {
 	usual      time.Duration // Of its peers.
 	late, sick bool
 	accused    bool    // By most peers.
-	grave      bool    // No mere unevenness explains it.
+	grave      bool    // No mere unevenness explains it, or relief costs its peers little.
 	urgency    float64 // From 1 to mostUrgency.
 }
 
@@ -239,8 +243,9 @@ func (n *node) compare() (f finding) {
 	line := max(lateFactor*f.usual, f.usual+margin+gathering)
 	f.sick = f.accused || f.usual > 0 && n.delay > sickFactor*line
 	f.late = f.sick || f.usual > 0 && f.usual < fullDelay && n.delay > line
-	ample := f.usual <= margin || f.sick && f.usual <= health.Calm && 2*busy < all
-	f.grave = f.accused || f.sick && (ample || n.delay > graveDelay)
+	roomy := f.usual <= health.Calm && 2*busy < all
+	ample := f.usual <= margin || f.sick && roomy
+	f.grave = f.accused || f.late && roomy && n.delay > sickFactor*lateFactor*f.usual || f.sick && (ample || n.delay > graveDelay)
 	f.urgency = min(max(float64(n.delay)/float64(urgentDelay), 1), mostUrgency)
 	if ample {
 		f.urgency = mostUrgency

@@ -282,3 +282,14 @@ func TestEmptyNewcomersDoNotRaiseTheBudget(t *testing.T) {
 		t.Errorf("48 full nodes and 32 empty ones lost the weight of %v", sum)
 	}
 }
+
+// A node that is stopped for most of the time seems busy, and so is allowed the time of one that gathers its work.
+func TestTwoNodesThatAreMostlyStoppedBothLoseTheirWeight(t *testing.T) {
+	m := newMesh(3, 3, 3, 21, 21)
+	m.busy = gatherBusy
+	want(t, "beside peers with room", m.run(longLate+fallTime+time.Second), 1, 1, 1, 0, 0)
+	m.queuesMs = []float64{21, 3, 3, 3, 3}
+	if got := m.run(longLate + time.Second); got[0] == 1 {
+		t.Errorf("two that are recovering keep another from losing weight: %v", got)
+	}
+}
