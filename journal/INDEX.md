@@ -212,6 +212,7 @@ Written by `go run ./tools/journal`.
 - [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
+- [Large reads hold up the other clients of a Redis port](bugs/large-reads-hold-up-a-redis-port.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
 - [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)

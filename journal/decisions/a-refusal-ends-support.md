@@ -42,3 +42,9 @@ The forward then waited for its own timeout of a second, since only a *new* conn
 
 ## Tests
 A third of the simulator's seeds now report each kill, three in ten cut links, and some sound ones. The others draw what they drew before. The five scripts with `refusals` aim at single moments.
+
+An independent check on real processes saw at most 0.30 s after a kill, and 1.40 after a pause or a cut. It found no wrong answer while live nodes were refused amid moves, expiry, transactions, merges and backups, nor beside nodes of 0.4.0 with leases.
+
+## What it costs
+A live node whose connections are all reset and then refused for 300 ms, as when a sidecar restarts, now loses its leaderships. Twelve seconds of such blips gave 156 elections, where there had been none.
+No call failed, and the longest silence was 0.54 s against 0.75. Plain resets gave none, and resets of 2% of the packets 25 against 14, in one run each.
