@@ -182,6 +182,7 @@ Written by `go run ./tools/journal`.
 - [An independent check](measurements/independent-check.md)
 - [The long runs of 0.3.0](measurements/long-runs-of-0.3.0.md)
 - [Several loops, one sync and the steady path, beside release 0.2.0](measurements/loops-beside-0.2.0.md)
+- [Loops on real machines](measurements/loops-on-real-machines.md)
 - [Release 0.3.0 on one machine](measurements/one-machine-0.3.0.md)
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
 - [An independent attack on the proofs of limits](measurements/proofs-of-limits.md)
