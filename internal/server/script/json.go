@@ -55,17 +55,22 @@ func (m *machine) encode(out *text, value lua.LValue, depth int) {
 	}
 }
 
-func (m *machine) encodeTable(out *text, t *lua.LTable, depth int) {
-	keys, indexes, last := 0, 0, 0
+// countKeys returns how many t has, how many of those are positive integers, and the highest of these.
+func (m *machine) countKeys(t *lua.LTable) (keys, indexes, last int) {
 	m.eachKey(t, func(key lua.LValue) {
 		keys++
 		if n, _ := key.(lua.LNumber); n >= 1 && float64(n) == math.Floor(float64(n)) {
 			indexes, last = indexes+1, max(last, int(min(n, math.MaxInt32)))
 		}
 	})
+	return keys, indexes, last
+}
+
+func (m *machine) encodeTable(out *text, t *lua.LTable, depth int) {
+	keys, indexes, last := m.countKeys(t)
 	switch isArray := keys > 0 && indexes == keys; {
 	case depth > maxDepth:
-		m.stop(errDeepJSON)
+		m.stop(errDeepData)
 	case isArray && last > max(2*keys, 10):
 		m.l.RaiseError("Cannot serialise table: excessively sparse array")
 	case isArray:
@@ -121,7 +126,7 @@ func (d *decoder) value(depth int) lua.LValue {
 	d.m.work(1)
 	switch first := d.peek(); {
 	case depth > maxDepth:
-		d.m.stop(errDeepJSON)
+		d.m.stop(errDeepData)
 	case first == '{' || first == '[':
 		d.take(1)
 		d.m.spend(fieldBytes)

@@ -29,6 +29,7 @@ func newMachine() *machine {
 	m.openStrings(l.GetGlobal("string").(*lua.LTable))
 	m.openMath(l.GetGlobal("math").(*lua.LTable))
 	m.openRedis()
+	m.openMessagePack()
 	m.module("bit", bitFunctions())
 	m.module("cjson", map[string]lua.LGFunction{"encode": m.encodeJSON, "decode": m.decodeJSON}).RawSetString("null", m.null)
 

@@ -10,7 +10,7 @@ import (
 // maxCalls bounds the calls on a script's stack.
 const maxCalls = 200
 
-var errDeepJSON = fmt.Errorf("%w: its JSON is nested over %d deep", ErrLimit, maxDepth)
+var errDeepData = fmt.Errorf("%w: its JSON or MessagePack is nested over %d deep", ErrLimit, maxDepth)
 
 // raising marks a function by which a script raises an error of its own, whatever that says.
 func (m *machine) raising(f lua.LGFunction) lua.LGFunction {

@@ -80,6 +80,9 @@ func TestAScriptThatTakesTooMuchMemoryIsStopped(t *testing.T) {
 		"local t = {('x'):rep(1e3)} for i = 1, 40 do t = {t, t} end return cjson.encode(t)",
 		"local t = {} for i = 1, 1e4 do t[i] = '' end return table.concat(t, ('x'):rep(1e6))",
 		"return cjson.decode('[' .. ('{\"a\":1},'):rep(1e6) .. '1]')",
+		"local t = {('x'):rep(1e6)} for i = 1, 15 do t = {t, t} end return cmsgpack.pack(t)",
+		`return cmsgpack.unpack('\221\255\255\255\255' .. ('\129\161a\1'):rep(1e6))`,
+		loop + "t[i] = cmsgpack.unpack(cmsgpack.pack(big)) end",
 		loop + "t = {t} end",
 		loop + "t = {a = t} end",
 		loop + "local u = {} u.a, u[1], u[0.5] = t, 1, 1 t = u end",
@@ -135,6 +138,8 @@ func TestOurLimitsOnDepthStopAScript(t *testing.T) {
 		"local function f(n, ...) return n == 0 and 0 or 1 + f(n - 1, ...) end return f(20, unpack({}, 1, 5000))",
 		"return ('a'):rep(1e4):match(('a?'):rep(1e4))",
 		"return cjson.decode(('['):rep(600) .. (']'):rep(600))",
+		`return cmsgpack.unpack(('\145'):rep(600) .. '1')`,
+		"return cmsgpack.unpack(('1'):rep(1e5))",
 		"local t = {} for i = 1, 600 do t = {t} end return cjson.encode(t)",
 	} {
 		for _, source := range []string{source, "pcall(function() " + source + " end) return 1"} {
@@ -207,6 +212,8 @@ func TestTheWorkWithinOneCallIsTimedAsItGoes(t *testing.T) {
 		{padded, "string.format(('%d'):rep(200), unpack(t))"},
 		{emptied, "for i = 1, 200 do next(t) end"},
 		{emptied, "for i = 1, 200 do cjson.encode(t) end"},
+		{emptied, "for i = 1, 200 do cmsgpack.pack(t) end"},
+		{`local s = '\222\255\255' .. ('\1'):rep(2 * 65535) `, "cmsgpack.unpack(s) cmsgpack.unpack(s)"},
 		{emptied + "local sets = {{set = t}} for i = 2, 200 do sets[i] = sets[1] end ", "return sets"},
 		{"local s = ('ab'):rep(1e4) ", "string.find(s .. s, s .. 'c', 1, true)"},
 		{"local s, t = ('x'):rep(2e7), {} setmetatable(t, {__newindex = t}) ", "t[s] = 1"},
