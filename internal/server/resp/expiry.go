@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/numeral"
 )
 
 // This file builds the commands that set or read a time to live. An absolute time
@@ -85,7 +86,7 @@ func (o lifetimeOption) applyTo(c *command, verb string) *command {
 	if !isUnit {
 		return c
 	}
-	n, ok := parseInt(o.count)
+	n, ok := numeral.ParseInt(o.count)
 	if !ok {
 		return refusing(errNoInteger)
 	}
@@ -130,7 +131,7 @@ func expiring(verb, unit string) func(*conn, [][]byte) *command {
 			}
 			options.Flags |= flag
 		}
-		n, ok := parseInt(args[1])
+		n, ok := numeral.ParseInt(args[1])
 		switch {
 		case options.Has(wire.IfNoTTL) && options.Flags != wire.IfNoTTL:
 			return refusing("ERR NX and XX, GT or LT options at the same time are not compatible")

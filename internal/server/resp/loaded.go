@@ -16,6 +16,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/server/numeral"
 	"github.com/drover-kv/drover/internal/server/script"
 )
 
@@ -155,7 +156,7 @@ func (s shelf) store(source []byte) error {
 	total := int64(len(source))
 	for _, key := range keys {
 		_, digits, _ := bytes.Cut(key[len(sharedPrefix):], []byte("/"))
-		length, _ := parseInt(digits)
+		length, _ := numeral.ParseInt(digits)
 		total += length
 	}
 	if err != nil || len(keys) >= maxLoadedScripts || total > maxLoadedBytes {

@@ -32,6 +32,20 @@ local log = {} local t = setmetatable({}, {__newindex = log, __index = function(
 return {cjson.encode({1, 0.1, 'a/"\n\255', true, cjson.null, {}, {k = {1}}}), cjson.encode(1e15)}
 local t = cjson.decode(' {"a": [1, 2.5e1, null, "\\u00e9\\ud83d\\ude00\\n\255"], "b": {"c": false}} ') return {t.a[2], t.a[3] == cjson.null, t.a[4], t.b.c == false}
 return cjson.decode('{')
+local t = {} for n in ('1e999 1e4932 1e4933 1e-999 -1e-4900 1e-5000 0e99999 1e99999999999 1e-99999999999999999999 1_0 nan inf'):gmatch('%S+') do for i = 1, 2 do local r = redis.pcall('INCRBYFLOAT', KEYS[1], n) t[#t + 1] = r.err or r end redis.call('DEL', KEYS[1]) end return t
+return cmsgpack.pack(0, 127, 128, 255, 256, 65535, 65536, 2 ^ 32 - 1, 2 ^ 32, 2 ^ 62, -1, -32, -33, -128, -129, -32768, -32769, -2 ^ 31, -2 ^ 31 - 1, -2 ^ 63)
+return cmsgpack.pack(0.5, 0.1, 1e300, 2 ^ 64, 1 / 0, -1 / 0, true, false, nil, type, cjson.null, '', '\0\255', {}, {1, {2}}, {k = {}}, {[2] = 1}, {[1.5] = 1}, {[0] = 1})
+local t = {} for i, n in ipairs({31, 32, 255, 256, 65535, 65536}) do t[i] = cmsgpack.pack(('x'):rep(n)):sub(1, 6) end return t
+local t, u = {}, {} for i = 1, 16 do t[i], u['k' .. i] = i, i end return {cmsgpack.pack(t), cmsgpack.pack(u):sub(1, 3), cmsgpack.unpack(cmsgpack.pack(u)).k16}
+local t = {} t[1] = t return cmsgpack.pack(t)
+return cmsgpack.pack()
+local t = {cmsgpack.unpack(cmsgpack.pack(200, -200, 2 ^ 40, 0.5, 0.1, 'a\255', true, false))} for i, v in ipairs(t) do t[i] = tostring(v) end return t
+local t = cmsgpack.unpack('\147\1\192\130\161a\2\161b\192') return {t[1], t[2] == nil, t[3].a, t[3].b == nil, select('#', cmsgpack.unpack('')), select('#', cmsgpack.unpack('\192\192'))}
+return {tostring(cmsgpack.unpack('\207' .. ('\255'):rep(8))), cmsgpack.unpack(12)}
+local t = {} for b = 0, 255 do t[b + 1] = {(pcall(cmsgpack.unpack, string.char(b))), (pcall(cmsgpack.unpack, string.char(b, 0, 0, 0, 0, 0, 0, 0, 0)))} end return t
+return {select(2, pcall(cmsgpack.unpack, '\146\1')):match('Missing.*'), select(2, pcall(cmsgpack.unpack, '\193')):match('Bad.*'), (pcall(cmsgpack.unpack, '\129\192\1')), (pcall(cmsgpack.unpack, '\221\255\255\255\255'))}
+return {{cmsgpack.unpack_one('abc')}, {cmsgpack.unpack_one('abc', 2)}, {cmsgpack.unpack_one('abc', 3)}, {cmsgpack.unpack_limit('abc', 2)}, {cmsgpack.unpack_limit('abc', 5, 1)}, {cmsgpack.unpack_limit('abc', 0)}, {cmsgpack.unpack_limit('abc', 0, 1)}}
+return {(pcall(cmsgpack.unpack_one, 'abc', 4)), (pcall(cmsgpack.unpack_one, 'abc', -1)), (pcall(cmsgpack.unpack_limit, 'abc', -1)), (pcall(cmsgpack.unpack, {}))}
 return {bit.band(0xff, 15, 7), bit.bor(1, 2), bit.bxor(3, 1), bit.bnot(0), bit.lshift(1, 31), bit.rshift(-1, 28), bit.arshift(-16, 2), bit.tohex(255, 4), bit.tobit(2^32 + 1), bit.rol(1, 33)}
 return {redis.sha1hex(''), redis.status_reply('FINE'), redis.error_reply('MINE bad'), redis.error_reply('word')}
 return {pcall(error, 'x') == false, select(2, xpcall(function() error({}) end, type)), select(2, pcall(function() return 7 end))}

@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/numeral"
 	"github.com/drover-kv/drover/internal/server/program"
 	"github.com/drover-kv/drover/internal/server/script"
 )
@@ -218,34 +217,19 @@ func renaming(onlyIfFree bool) routine {
 	}
 }
 
-// parseLongDouble reads a number into the 64 bits of precision that Redis computes with.
-func parseLongDouble(text []byte) (*big.Float, bool) {
-	const longest = 5 << 10
-	if len(text) > longest {
-		return nil, false
-	} else if n, err := strconv.ParseFloat(string(text), 64); err != nil || n == 0 { // Package big would labour over a huge exponent.
-		return new(big.Float).SetPrec(64), err == nil
-	}
-	n, _, err := big.ParseFloat(string(text), 10, 64, big.ToNearestEven)
-	return n, err == nil
-}
-
 func incrByFloat(in *interpreter, args [][]byte) ([]byte, error) {
 	seen, err := in.take(wire.Step{Op: wire.Get, Key: args[0]})
 	if seen[0].Code == wire.No {
 		seen[0].Value = []byte("0")
 	}
-	sum, hasNumber := parseLongDouble(seen[0].Value)
-	more, isNumber := parseLongDouble(args[1])
-	switch {
-	case err != nil || !hasNumber || !isNumber:
+	sum, hasNumber := numeral.ParseLongDouble(seen[0].Value)
+	more, isNumber := numeral.ParseLongDouble(args[1])
+	if err != nil || !hasNumber || !isNumber {
 		return appendError(nil, "ERR value is not a valid float"), err
-	case sum.IsInf() || more.IsInf():
-		return appendError(nil, "ERR increment would produce NaN or Infinity"), nil
 	}
-	text := strings.TrimSuffix(strings.TrimRight(sum.Add(sum, more).Text('f', 17), "0"), ".")
-	if text == "-0" {
-		text = "0"
+	text, finite := numeral.FormatSum(sum, more)
+	if !finite {
+		return appendError(nil, "ERR increment would produce NaN or Infinity"), nil
 	}
 	_, err = in.take(wire.Step{Op: wire.Put, Key: args[0], Value: []byte(text), Options: wire.Options{Flags: wire.KeepTTL}})
 	return appendBulk(nil, text), err

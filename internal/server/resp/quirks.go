@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"regexp"
 	"strings"
+
+	"github.com/drover-kv/drover/internal/server/numeral"
 )
 
 // This file and phpexec.go have all that depends on which library a client is. Two libraries would turn
@@ -68,7 +70,7 @@ var isScriptOfDjango = func() func(source []byte) bool {
 // isScanOfPhpredis reports whether a scan has a cursor, and options as phpredis writes them. Most others put MATCH before COUNT.
 func isScanOfPhpredis(args [][]byte) bool {
 	atLeast := func(least int64, arg []byte) bool {
-		n, ok := parseInt(arg)
+		n, ok := numeral.ParseInt(arg)
 		return ok && n >= least
 	}
 	at := scanCursorAt[string(args[0])]

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/routing/together"
+	"github.com/drover-kv/drover/internal/server/numeral"
 )
 
 // A scan is the state of a command that reads a span of keys: RANGE, SCAN, KEYS or DBSIZE.
@@ -57,7 +58,7 @@ func buildRange(c *conn, args [][]byte) *command {
 		if len(options) != 2 || !is(options[0], "LIMIT") {
 			return refusing(errSyntax + ": RANGE start end [REV] [LIMIT n]")
 		}
-		limit, ok := parseInt(options[1])
+		limit, ok := numeral.ParseInt(options[1])
 		if !ok || limit < 0 {
 			return refusing(errNoInteger)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/numeral"
 	"github.com/drover-kv/drover/internal/server/script"
 )
 
@@ -131,7 +132,7 @@ func (c *conn) await(slots chan<- struct{}) error {
 
 // buildEval is also called without a connection, by an interpreter, which compiles the script itself.
 func buildEval(c *conn, args [][]byte) *command {
-	n, ok := parseInt(args[1])
+	n, ok := numeral.ParseInt(args[1])
 	switch {
 	case !ok:
 		return refusing(errNoInteger)
@@ -174,7 +175,7 @@ func evalWith(access Access) routine {
 		} else if err != nil {
 			return nil, err
 		}
-		n, _ := parseInt(args[1])
+		n, _ := numeral.ParseInt(args[1])
 		within := &interpreter{keys: in.keys, meter: in.meter, access: min(access, in.access), inScript: true}
 		if s.ReadOnly {
 			within.access = min(within.access, ReadOnly)

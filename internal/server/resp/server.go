@@ -107,6 +107,7 @@ type server struct {
 	lastID   atomic.Int64
 	pauses   *pauseWatch
 	unstored *unstored
+	roster   roster
 
 	// matching holds a token for each costly page of keys that is being matched. Those may have a quarter of the cores.
 	matching chan struct{}
@@ -138,7 +139,8 @@ func newServer(cfg Config) *server {
 	}
 	return &server{
 		Config: cfg, pauses: newPauseWatch(), matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), counting: make(chan struct{}, countingTurns),
-		unstored: newUnstored(), limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour},
+		unstored: newUnstored(), roster: roster{listings: map[int64]*listing{}},
+		limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour},
 	}
 }
 

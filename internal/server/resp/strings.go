@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/numeral"
 )
 
 // This file builds the commands on keys and their values.
@@ -73,7 +74,7 @@ func adding(sign int64) func(*conn, [][]byte) *command {
 	return func(_ *conn, args [][]byte) *command {
 		by, ok := int64(1), true
 		if len(args) > 1 {
-			by, ok = parseInt(args[1])
+			by, ok = numeral.ParseInt(args[1])
 		}
 		if !ok || sign < 0 && by == math.MinInt64 {
 			return refusing(errNoInteger)
@@ -85,8 +86,8 @@ func adding(sign int64) func(*conn, [][]byte) *command {
 }
 
 func buildGetRange(_ *conn, args [][]byte) *command {
-	first, isNumber := parseInt(args[1])
-	last, alsoNumber := parseInt(args[2])
+	first, isNumber := numeral.ParseInt(args[1])
+	last, alsoNumber := numeral.ParseInt(args[2])
 	if !isNumber || !alsoNumber {
 		return refusing(errNoInteger)
 	}

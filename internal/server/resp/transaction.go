@@ -47,6 +47,8 @@ func (c *conn) queue(v *verb, args [][]byte) *command {
 	switch t := c.transaction; {
 	case slices.Contains(spansKeys, v.name) || v.name == "script":
 		return refusingUnlikeRedis(fmt.Sprintf("ERR '%s' cannot be part of a transaction", v.name))
+	case v.name == "client" && is(args[0], "LIST"): // EXEC would make all of their long replies at once.
+		return refusingUnlikeRedis("ERR 'client list' cannot be part of a transaction")
 	case v.name == "select" && string(args[0]) != "0": // The commands behind it are not meant for this database.
 		t.refusal = cmp.Or(t.refusal, "EXECABORT Drover has only database 0")
 	case c.kept()+c.reserved > maxKeptBytes:
