@@ -21,6 +21,7 @@ Written by `go run ./tools/journal`.
 - [A check of cost, by counts](decisions/check-of-cost.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
+- [Redis collections as counted trees of ordinary keys](decisions/collections.md)
 - [Flushes and compactions are paced by their keys too](decisions/compactions-by-keys.md)
 - [Conditional writes are decided by the leader](decisions/conditional-writes.md)
 - [The control plane](decisions/control-plane.md)
