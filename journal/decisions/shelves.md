@@ -4,7 +4,7 @@
 its write p99 goes from 4 to 23 ms during moves, and a bulk load of twenty times memory stops all its writes for up to 12 s.
 
 **The decision.** Users' data is to lie on *shelves*: sorted files of about 32 MB, with later values in shared *trays*, their keys in memory, and no compaction. Pebble keeps the records.
-This entry covers the study that chose that, and the second of five stages: package `internal/disk/shelf`, which **nothing uses yet**. Its `doc.go` has the layout and the promises.
+This entry covers the study that chose that, and the second of five stages: package `internal/disk/shelf`. Its `doc.go` has the layout and the promises. [Shelves in a node](shelves-in-a-node.md) has the next two.
 
 ## What a study of 0.4.0 found
 A trial of 1,150 lines ran inside real nodes, on four cores of a shared VM. It could neither restart nor outlast a fault. Each figure is one run, unless more are given.
@@ -115,7 +115,9 @@ The random tests passed at their first run, which proved little. So 34 mistakes 
 Of six more, in kept stages and trims, one passed: a trim that dropped its keys. It has a test too.
 Nobody but its author has tried to break it, and it has never met a real power cut.
 
-## What stages 3 to 5 still need
+## What stages 3 to 5 needed
+This is the list as stage 2 left it. [Shelves in a node](shelves-in-a-node.md) says what became of it.
+
 **Stage 3: behind the engine's seam, with every fault test.**
 1. An engine that passes the conformance suite, `tools/blockfault` and the fault tests unweakened. Its committer calls `Apply` and `Drop` with today's data keys, and waits for `Delay`. A stage's span is its whole space.
    `Freeze` is a `View` of everything. `ScanCached`, `GetCached` and `Warm` have nothing here: the row cache stays above, and must be told of writes as it is now.

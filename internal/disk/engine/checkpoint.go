@@ -98,24 +98,27 @@ func (s *shelves) checkpoint(then func()) error {
 		cp      *shelf.Checkpoint
 		held    heldRecords
 		highest Space
-		err     error
-		begun   = make(chan struct{})
 	)
-	db.queue.then(func() {
-		defer close(begun)
-		err = s.insist(func() (err error) {
+	// The committer does not wait for room, since views wait for the committer.
+	err := s.insist(func() error {
+		var err error
+		begun := make(chan struct{})
+		db.queue.then(func() {
+			defer close(begun)
 			cp, err = s.store.Checkpoint()
-			return err
+			if err == nil {
+				held, highest = s.held, s.highest
+				s.held, s.unsaved = heldRecords{}, 0
+				s.onTheirWay.Store(new(held.changes))
+			}
 		})
-		held, highest = s.held, s.highest
-		s.held, s.unsaved = heldRecords{}, 0
-		s.onTheirWay.Store(new(held.changes))
-		if err != nil {
-			err = db.fail(fmt.Errorf("checkpoint: %w", err))
+		if stopped := db.await(begun); stopped != nil {
+			return stopped
 		}
+		return err
 	})
-	if stopped := db.await(begun); stopped != nil {
-		return stopped
+	if err != nil {
+		return cmp.Or(db.Err(), s.fail(fmt.Errorf("checkpoint: %w", err)))
 	}
 	held.thin()
 	if err := cp.Commit(func(changes []shelf.Write) error { return s.save(changes, held, highest) }); err != nil {

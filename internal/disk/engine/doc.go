@@ -29,6 +29,10 @@
 //	view.go, stage*.go    the reading of a snapshot, and its ingestion
 //	spread.go             the rate limit on flushes and compactions
 //	reclaimer.go          compactions that free disk space
+//	layout.go             the choice between Pebble and shelves for users' data, and walks over either
+//	shelves*.go           shelves under the overlay, and their files
+//	checkpoint.go         their durability, and their snapshots
+//	convert.go            how Pebble's data becomes theirs
 //	keys.go               the layout of Pebble's keys
 //
 // The search for damage is package scrub, and the recovery from it package salvage. They see the engine

@@ -27,7 +27,7 @@ import (
 func TestOnShelves(t *testing.T) {
 	OnShelves(t,
 		TestConformance, TestEnginesAgree, TestCrashKeepsAPrefix, TestAnyHarmToAnyFileIsHarmlessOrDamage, TestAPowerCutDuringAStartIsNotDamage,
-		TestReadersSeeWholeBatchesInOrder, TestStalledIngestionHoldsUpNobody, TestCallsAfterCloseFail, TestDamagedJournalIsDamage,
+		TestReadersSeeWholeBatchesInOrder, TestCallsAfterCloseFail, TestDamagedJournalIsDamage,
 		TestFreezeHasTheLatestWritesOfEverySpace, TestFrozenRecordsAreThoseOfTheirMomentWhetherOrNotFolded,
 		TestScanIgnoresRowsCachedAfterItBegan, TestACachedViewIgnoresLaterRows, TestAKeyThatIsWrittenAgainAfterADropIsListed, TestASnapshotIsScannedFromMemoryAtOnce,
 		TestWarmCachesASpanAndNoMore, TestAListOfKeysThatAWriteOvertookIsNotKept, TestAScanTeachesTheNextWhichKeysExist, TestScansFromMemorySeeOneMoment,
@@ -128,6 +128,7 @@ func TestShelvesOutlastAFullDisk(t *testing.T) {
 	db.Flush()
 	Eventually(t, "another attempt", func() bool { return refusals.Load() > 3 })
 	Expect(t, "read", get(t, db, home.Space, "a"), ">"+SeparatedValue)
+	Expect(t, "view", Collect(t, db.View(home.Space, Everything).Scan), "a="+SeparatedValue)
 	Expect(t, "durable", db.Durable(), 0)
 	full.Store(false)
 	Eventually(t, "the flush", func() bool { return db.Durable() == seq })
@@ -271,4 +272,36 @@ func TestShelvesThatHaveFilledTheirDiskGiveBackWhatIsDeleted(t *testing.T) {
 	live := int64(len(s.values) * stockValueBytes)
 	Eventually(t, "the room comes back", func() bool { return size-look() < live*11/10 })
 	s.shrinks(1.1)
+}
+
+// This is TestStalledIngestionHoldsUpNobody, which expects a backlog. On shelves not even the committer waits.
+func TestAStalledCommitOfAStageHoldsUpNobodyOnShelves(t *testing.T) {
+	var armed atomic.Bool
+	stalled, resumed := make(chan struct{}), make(chan struct{})
+	db := openAs(t, Hooked(vfs.NewMem(), func(op errorfs.Op) error {
+		if IsSync(op) && strings.Contains(op.Path, "MANIFEST") && armed.Swap(false) {
+			close(stalled)
+			<-resumed
+		}
+		return nil
+	}), engine.OnShelves, false)
+	home := CommitStage(t, db, 2, "a=0")
+	armed.Store(true)
+	var stages sync.WaitGroup
+	stages.Go(func() { CommitStage(t, db, 3) })
+	defer stages.Wait()
+	defer close(resumed)
+	<-stalled
+	var views []engine.View
+	for i := range 5 {
+		Write(db, home, fmt.Sprint("b=", i))
+		views = append(views, db.View(home.Space, Everything))
+		db.Flush()
+		Expect(t, "get", get(t, db, home.Space, "b"), fmt.Sprint(">", i))
+		Expect(t, "scan", Scan(t, db, home.Space, Everything), fmt.Sprint("a=0 b=", i))
+	}
+	for i, view := range views {
+		Expect(t, "view", Collect(t, view.Scan), fmt.Sprint("a=0 b=", i))
+	}
+	Expect(t, "backlog", db.Backlog(), 0)
 }

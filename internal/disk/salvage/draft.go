@@ -84,23 +84,23 @@ func (s *salvager) draft(o *original, replicas []readableReplica) (string, error
 				return err
 			}
 		}
-		var kept []interval.Interval
+		var kept, keptData []interval.Interval // The first are Pebble's keys.
 		for _, r := range replicas {
 			if o.shelved.lacks(r.data) {
 				continue
 			}
 			if err := d.restore(o, p, r); err == nil {
-				kept = append(kept, r.data, r.records)
+				kept, keptData = append(append(kept, r.records), o.shelved.inPebble(r.data)...), append(keptData, r.data)
 			} else if !o.explains(err) || d.db.Err() != nil {
 				return err
 			}
 		}
-		s.finding.Kept = len(kept) / 2
+		s.finding.Kept = len(keptData)
 		// This takes the journal too, whose changes are now under their own keys, and the mirror.
 		if err := d.clear(interval.Complement(kept)); err != nil {
 			return err
 		}
-		if err := d.reshelve(o, kept); err != nil {
+		if err := d.reshelve(o, keptData); err != nil {
 			return err
 		}
 		unwanted := func(f dbfiles.File) bool { return f.Virtual || (shared != nil && s.faults[f.Name] != nil) }
