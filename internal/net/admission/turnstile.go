@@ -36,10 +36,13 @@ const AssumedPortion = leastPool
 // A queue that shrinks is a backlog, as after a pause of either end. It is served in order, and refuses nothing.
 // One that stands cannot serve all its calls. It serves the newest first, so that those have short waits,
 // and refuses the rest once it has made no headway for MaxWait.
+//
+// A range is silent once the node has served a call that was sent Late after the range's last answer, as during an election.
+// Neither a long round trip nor a queue at the node has that effect, since those keep the order of calls. Its calls then wait
+// apart, and are no sign of overload. It has no credit: a write that is sent to it may end as unknown, while one that waits is safe to retry.
 type Turnstile[T any] struct {
-	gate   gate[T]
-	writes bool
-	stale  []waiting[T] // They will not be sent. They wait out their time, or callers who retry at once would spin.
+	gate  gate[T]
+	stale []waiting[T] // They will not be sent. They wait out their time, or callers who retry at once would spin.
 
 	lookedAt    clock.Time // When the queue was last looked at for headway.
 	waitingThen int
@@ -51,11 +54,6 @@ type Turnstile[T any] struct {
 func NewTurnstile[T any]() Turnstile[T] {
 	return Turnstile[T]{gate: gate[T]{grant: Grant{Portion: AssumedPortion}}}
 }
-
-// HoldWrites says that the calls are writes. Each that is sent to a range which stays silent ends as unknown, while one that waits is safe to retry.
-// So a range has no credit once the node has served a call that was sent Late after the range's last answer.
-// Neither a long round trip nor a queue at the node has that effect, since those keep the order of calls.
-func (t *Turnstile[T]) HoldWrites() { t.writes = true }
 
 // SetGrant takes in the node's latest Grant.
 func (t *Turnstile[T]) SetGrant(grant Grant) { t.gate.grant, t.gate.unsettled = grant, true }
@@ -96,7 +94,7 @@ func (t *Turnstile[T]) Sent(flow Flow, cost Cost) Ticket { return t.gate.take(fl
 // Answered gives back a call's credit. Release must follow a batch of answers.
 func (t *Turnstile[T]) Answered(ticket Ticket, served bool) {
 	t.gate.giveBack(ticket, served)
-	if served && t.writes {
+	if served {
 		t.gate.silentBefore = max(t.gate.silentBefore, ticket.sent.Add(-Late))
 	}
 }

@@ -315,7 +315,6 @@ func TestABacklogIsWorkedOffInOrderAndNothingIsRefused(t *testing.T) {
 // overtaken returns a Turnstile in which flow has had a write in flight for Late, while another has been served.
 func overtaken(flow Flow) (*Turnstile[string], Ticket) {
 	g := NewTurnstile[string]()
-	g.HoldWrites()
 	g.Advance(at(0))
 	first := g.Sent(flow, WriteCost)
 	g.Advance(at(Late + 1))
@@ -348,6 +347,16 @@ func TestASilentRangeIsSentOneWriteAtATimeAndRefusesNoneThatAnElectionDelays(t *
 	}
 }
 
+// A follower has held the first call through an election, and then names the new leader.
+func TestCallsAreNoOverloadWhenARefusalEndsTheirRangesSilence(t *testing.T) {
+	g, first := overtaken(2)
+	g.Wait(2, "a", WriteCost, at(Late))
+	g.Advance(at(2 * MaxWait))
+	g.Answered(first, false)
+	wantCalls(t, g.Expire())
+	wantCalls(t, release(g), "a")
+}
+
 func TestCallsToARangeThatStaysSilentLeaveTheQueue(t *testing.T) {
 	g, _ := overtaken(2)
 	g.Wait(2, "a", WriteCost, at(Late))
@@ -358,7 +367,6 @@ func TestCallsToARangeThatStaysSilentLeaveTheQueue(t *testing.T) {
 func TestNoRangeIsSilentBecauseItsNodeIsFar(t *testing.T) {
 	const trip = 900 // Milliseconds.
 	g := NewTurnstile[string]()
-	g.HoldWrites()
 	g.SetGrant(Grant{Portion: fullPool})
 	var inFlight []Ticket
 	for ms := range 4 * trip {

@@ -49,6 +49,41 @@ func TestACallThatWaitsAsARangeFallsSilentIsServed(t *testing.T) {
 	})
 }
 
+// The node holds one range's reads through an election, and then serves them, or refuses them once.
+func TestNoReadFailsBecauseItWaitsForAnElection(t *testing.T) {
+	for _, refuses := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			c, r := start(t, 3, "m")
+			elected := time.Now().Add(2 * time.Second)
+			c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+				held := string(call.Request.Key) == "a" && time.Now().Before(elected)
+				if held {
+					answer := serve()
+					if refuses {
+						answer = wire.Response{Code: wire.NotLeader}
+					}
+					time.AfterFunc(time.Until(elected), func() { call.Reply(answer) })
+				}
+				return held
+			})
+			var reads []<-chan error
+			for time.Now().Before(elected) {
+				for range 400 {
+					_, done := begin(r, get("a"), 0)
+					reads = append(reads, done)
+				}
+				mustDo(t, r, get("z"))
+				time.Sleep(50 * time.Millisecond)
+			}
+			for i, done := range reads {
+				if err := <-done; err != nil {
+					t.Fatalf("read %d of %d: %v", i, len(reads), err)
+				}
+			}
+		})
+	}
+}
+
 // The range cannot be known to be silent yet, and its calls hold all the credit.
 func TestARangeThatHasJustFallenSilentHoldsUpNoCall(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
