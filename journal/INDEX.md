@@ -221,7 +221,6 @@ Written by `go run ./tools/journal`.
 - [On cores that are shared, writers of large values still hold up a light client](bugs/light-client-waits-among-large-writers.md)
 - [A nearly full node fills its disk with log, and stays full](bugs/log-retention-fills-a-nearly-full-disk.md)
 - [Transactions that write, and return megabytes, end as `UNKNOWN` in a crowd](bugs/long-replies-end-transactions-unknown.md)
-- [A range whose majority needs a voter that is far behind in the log is down until that has caught up](bugs/majority-waits-for-a-backlog.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A nearly full voter refuses the only copy, which takes it for a learner](bugs/only-copy-takes-a-voter-for-a-learner.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
@@ -229,7 +228,6 @@ Written by `go run ./tools/journal`.
 - [`drover recover` is slow after repeated damage](bugs/recover-is-slow-after-repeated-damage.md)
 - [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
-- [Skipping a backlog can make a busy range's outage longer than in 0.3.0](bugs/skip-lengthens-an-outage.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [A leader's clock that begins to gain expires keys early until heartbeats show that](bugs/sudden-gain-expires-keys-early.md)
@@ -521,6 +519,7 @@ Written by `go run ./tools/journal`.
 - [Ordinary Lua was compiled wrongly](bugs/lua-library-miscompiles.md)
 - [A Lua table with a far integer key passed for a long list](bugs/lua-tables-with-far-keys.md)
 - [A clean stop lost a range's quiet time, if it came just after an election or a verify](bugs/lull-is-lost-at-a-stop.md)
+- [A range whose majority needs a voter that is far behind in the log is down until that has caught up](bugs/majority-waits-for-a-backlog.md)
 - [`backup` exits with 0 although its manifest went to another disk](bugs/manifest-on-another-disk.md)
 - [One transaction of many APPENDs to a long value stops all nodes](bugs/many-appends-stop-all-nodes.md)
 - [Thousands of clients, or a flood of lookups, collapse a cluster](bugs/many-clients-collapse.md)
@@ -605,6 +604,7 @@ Written by `go run ./tools/journal`.
 - [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bugs/put-off-snapshot-waits-to-be-asked.md)
 - [A quota that ran out at Pebble's manifest ended the process](bugs/quota-at-a-manifest-ends-the-process.md)
 - [After an unknown `EXEC`, redis-py 4 read that it had not applied, and then it applied](bugs/read-passes-an-unknown-exec.md)
+- [A kill at 70% of the peak failed thousands of reads as overload](bugs/reads-fail-in-a-failover.md)
 - [Reads of keys that nobody locked waited for the locks of other keys](bugs/reads-wait-for-other-keys-locks.md)
 - [`/readyz` passed on a node that was far behind](bugs/ready-before-catching-up.md)
 - [On a copied directory, a range that splits from a rebuilt one never serves](bugs/rebuilt-range-splits-on-a-copy.md)
@@ -713,6 +713,7 @@ Written by `go run ./tools/journal`.
 - [A very busy range that falls silent holds up its neighbours for a second](bugs/silent-range-takes-the-credit.md)
 - [The simulator counted on a node whose messages it still held for 4 s](bugs/simulator-keeps-an-old-queue.md)
 - [The simulator took away the only proof of where a log ends, and blamed the log](bugs/simulator-withholds-the-proof-of-a-logs-end.md)
+- [Skipping a backlog can make a busy range's outage longer than in 0.3.0](bugs/skip-lengthens-an-outage.md)
 - [A starved node's longer waits outlasted their reasons](bugs/slack-outlasts-its-reason.md)
 - [Small transactions that read one long value many times stall other ranges](bugs/slices-of-a-value-stall-other-ranges.md)
 - [Slices of short values passed the weighing](bugs/slices-pass-the-weighing.md)

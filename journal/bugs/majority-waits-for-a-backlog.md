@@ -1,8 +1,6 @@
 # A range whose majority needs a voter that is far behind in the log is down until that has caught up
 
-Status: open.
-
-**Mended, but for the cases under "What is left".**
+Status: fixed, [in two steps](#whatever-the-backlog). Where a voter may not skip, the range [still waits](majority-waits-for-a-snapshot.md).
 
 **How it shows.** With default settings, one node of three is down while four ranges take 230 MiB each. It returns over 1 Gbit/s, and another is killed before it is ready.
 The last of those ranges was silent for 7.0 s, where 5 s are promised. No byte of a snapshot was sent, and nothing was lost. Over 4 MiB/s, a range that had missed 160 MiB was silent for all 18 s that it was watched.
@@ -37,7 +35,7 @@ The leader's note of a second copy was out of date, and [the check for that](two
 
 **What it costs.** The voter needs a snapshot, of up to 16 times the bytes that it lacked. Until that has come it is no copy of the data, and its disk holds both the old and the new.
 
-**What is left.** The range waits for the backlog:
+**What that left.** The range waited for the backlog:
 - If that is under 1 MiB, or under a sixteenth of the range. That takes over 5 s only on a slow link, or if many such ranges share one.
   To mend it, a voter would have to fill a gap in its log from the old entries, and a log cannot have a gap.
 - If the voter's disk has no room for a second copy and the log, or another voter has no data. That is on purpose.
@@ -49,4 +47,34 @@ It sent its first append of 256 KiB again for each Raft heartbeat, and new entri
 A new leader does the same: at 250 KiB a second, two such copies took the silence to 5.2 s in 3 draws of 20.
 
 **Test.** The scripts `needed_voter_skips_its_backlog`, `new_leader_lets_a_voter_skip_its_backlog` and `split_waits_for_a_voter_with_a_backlog` fail without the fix, and so does `log-far-behind` in `tools/check`.
-In `no_voter_skips_a_backlog_without_a_second_copy`, `spare_voter_takes_its_backlog` and `needed_voter_takes_a_short_backlog` the voter must not skip. `large_range_waits_for_a_backlog` and `TestANewLeaderLetsAVoterOnASlowLinkSkipInTime` are expected to fail.
+In `no_voter_skips_a_backlog_without_a_second_copy`, `spare_voter_takes_its_backlog` and `needed_voter_takes_a_short_backlog` the voter must not skip.
+
+## Whatever the backlog
+A study of 0.4.0 kept the load on. Of three nodes, one returns after 8 s on a link of 40 Mbit/s, and another is killed a second later. Eight ranges of 2 MB take writes at 46% of that link.
+The voter skipped after 2 s, and yet ranges were silent for 3 to 9 s. That, and the first case above, had five causes.
+
+| Cause | Change |
+|---|---|
+| A short backlog was never skipped, however many shared the link | It is, once writes have waited 1.5 s and its pace says a second more. The old objection was that bare logs would fill, and [they no longer do](skip-lengthens-an-outage.md) |
+| A new leader knew of no backlog until its first bulky append had had its turn | It goes by the voter's rejection |
+| The leader learned of a skip only from the answer to its next append. That first waited to be read from the disk, and for bulk credit | It asks with an empty append, at the entry to which it invited the voter |
+| New entries then waited behind the backlog that was still on its way | The acknowledgement takes them out of that queue |
+| Eight unpaced snapshots ran at once. A link is divided among connections, and a quarter of all packets were lost, so that the one for entries sat in its timeouts | A node sends one peer's voters one such snapshot at a time |
+
+| On real nodes, three runs each | Longest silence, s | Refused calls |
+|---|---|---|
+| Before | 5.4, 6.8, 8.0 | 605, 1,523, 2,339 |
+| The first four changes, but with a heartbeat in place of the empty append | 9.9, 7.0, 12.3 | 3,220, 2,028, 6,150 |
+| And one snapshot at a time | 4.7, 6.8, 3.7; then 4.4, 7.1, 2.5 | 586 to 1,866 |
+| And the empty append | 1.8, 1.7, 1.8 | 887, 840, 776 |
+
+So the first four by themselves made this scene worse, probably because new entries reached the lossy link sooner. The simulator has no model of a shared link, and passed them.
+We had also expected a heartbeat's answer to bring the next append at once, with its entries stripped. It waited for seconds to read those very entries.
+
+**What it costs.** A node that has missed a little of many large ranges, and is then needed over a slow link, may be sent all of them again. So would one that had been away a little longer.
+On a link that one snapshot cannot fill, needed copies arrive more slowly. That was not measured.
+
+**The refusals that are left** are overload: for about 4 s the copies have half of the link, and writes want the rest and have a queue to work off. The slowest that was not refused took 7.5 s.
+A copy that gave way further, while entries lack credit, was not built.
+
+**Tests.** `TestManyShortBacklogsOnOneLinkHoldUpNoWriteForLong`, `TestANewLeaderLetsAVoterOnASlowLinkSkipInTime`, `large_range_skips_a_slow_backlog` and `TestRescuesOfOneNodesVotersUseOneConnectionAtATime` fail without these changes.

@@ -16,7 +16,8 @@ The number of snapshots counts too: on four cores, under 1,000 tiny ones arrived
 **What is left.** The range waits for the copy:
 - If the sender may have the only copy, since it has led with a bare log's help and heard from no voter with data since. That is on purpose.
 - If a split or a step of a move is in the log, and has not committed.
-- Once the voters without data on a node hold half of its log's limit. Sending the busiest ranges first would put that off.
+- Once the voters without data on a node hold [all that its disk or memory allows](skip-lengthens-an-outage.md). Sending the busiest ranges first would put that off.
+- If the voter has [a backlog](majority-waits-for-a-backlog.md), and no room for a second copy. By the code, also while it applies entries more slowly than they arrive. That was not tried.
 - Until the upgrade to 0.3.0 is finished.
 
 **Ways around a change that has not committed.** These were thought through, and none was built.

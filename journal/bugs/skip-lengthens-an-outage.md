@@ -1,6 +1,6 @@
 # Skipping a backlog can make a busy range's outage longer than in 0.3.0
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent test of replication.
 
@@ -13,6 +13,16 @@ The voter skips, and some 35 s later all writes stop while its snapshot is on th
 | The same with its upgrade unfinished, so without skips | 7.1 | none |
 | 0.3.0 | 3.6 | none |
 
-**Likely cause,** from the code and not traced. `logonly.ShouldSkip` ignores the write rate, so the bare log reaches `maxHeld` (64 MiB) before the copy ends.
+**Cause.** Bare logs stopped at half of the log's limit, whatever the node had to spare. That limit follows `--memory`, and says how much to keep for *others*. It has nothing to do with how long a copy takes.
 
-No fix was tried, and it has no test yet.
+**Fix.** Beyond that they go on growing while the node can hold them. Each entry takes memory, so there may be as many as writes of 128 bytes would have made within the old bound.
+And the disk must have room for the log once more, since it may be moved, and for a copy of twice `range-size`. Otherwise the log could take the room of the snapshot that ends it.
+
+| Rejected, on paper | Why |
+|---|---|
+| Do not skip if the write rate would fill the log first | The range is then silent for its backlog, which is the bug that skips are for |
+| Slow the writes, so that the room lasts as long as the copy | Never silent, but a terabyte would hold writes to a trickle for hours, beside an empty disk |
+
+**What it costs.** Once the log is past its limit, the node drops the entries that it kept for other absent voters, and those then need snapshots.
+
+**Tests.** `TestWritesGoOnUntilASlowCopyEnds` fails without the fix. `TestABareLogLeavesRoomForItsCopy` holds the bound.

@@ -51,7 +51,10 @@ func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wi
 	case index <= r.Log.Truncated() && index > f.Match:
 		r.sender().Offer(id)
 	default:
-		f.Probing = true
+		f.Probing, f.Hint = true, ranges.Index(m.GetRejectHint())
+	}
+	if f.SkipsTo != 0 && f.Match >= f.SkipsTo {
+		(*spender)(r).leaveBacklog(f)
 	}
 	if f.LogOnly && !r.offers.UnderWay(id) {
 		r.sender().Offer(id)
@@ -121,10 +124,17 @@ func (r *Replica) repeatIsDue(f *view.Follower, timeout time.Duration) bool {
 func (r *Replica) sendRaftHeartbeat(f *view.Follower) {
 	f.Since = r.env.Now()
 	r.send(r.raft.Heartbeat(f.ID, r.Term, min(f.Match, r.Commit))) // Past match, its log may not be ours.
+	r.probePastGap(f)
+}
 
-	// Raft falls silent when the entries that it would try are gone. Ask whether f
-	// can go on from the oldest that remain; if not, it needs a snapshot.
-	if oldest := r.Log.Truncated(); f.Match < oldest {
+// probePastGap asks whether f can go on from the oldest entry that remains, since Raft falls silent when those that it would try
+// are gone. If not, f needs a snapshot. One that has skipped its backlog is asked from there: Raft would first wait to read that.
+func (r *Replica) probePastGap(f *view.Follower) {
+	oldest := r.Log.Truncated()
+	if f.Absent || f.LogOnly || f.Applied >= f.SkipsTo {
+		oldest = max(oldest, f.SkipsTo)
+	}
+	if f.Match < oldest {
 		term, _ := r.Log.Term(oldest)
 		probe := r.NewMessage(raftpb.MsgApp, f.ID)
 		probe.Index, probe.LogTerm, probe.Commit = new(uint64(oldest)), new(uint64(term)), new(uint64(oldest))

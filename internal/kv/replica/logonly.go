@@ -41,6 +41,9 @@ func (r *Replica) inviteOverBacklog(to ranges.ReplicaID, node ranges.NodeID) {
 		if m := r.invitation(); logonly.AllowsSkip(&m) && logonly.Counts(&r.Own, r.Log.Last()) == r.Log.Last() {
 			m.CopyBytes = r.State.Size.Credible()
 			r.sendTo(to, m)
+			if f := l.Follower(to); f != nil {
+				f.SkipsTo = m.Extra.Commit
+			}
 		}
 	})
 }

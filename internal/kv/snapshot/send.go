@@ -183,6 +183,12 @@ func (s *sender) converse() error {
 }
 
 func (s *sender) stream() error {
+	if takesTurns(s.offer) {
+		if _, err := await(s.ctx, s.to.turn, s.stayAlive); err != nil {
+			return err
+		}
+		defer func() { s.to.turn <- struct{}{} }()
+	}
 	var (
 		read func() ([]engine.Record, error)
 		data engine.View

@@ -329,6 +329,27 @@ func TestARescueWaitsNeitherForRepairsNorForThePace(t *testing.T) {
 	})
 }
 
+// Each connection carries 16 MB/s. On a real link, each would take its share from the voters' new entries.
+func TestRescuesOfOneNodesVotersUseOneConnectionAtATime(t *testing.T) {
+	scenario(t, func(t *testing.T, n *network, from, _ *peer) {
+		n.perByte = 62 * time.Nanosecond
+		start := time.Now()
+		var rescues []*send
+		for id := range ranges.RangeID(4) {
+			o := newOffer(id+2, 1, 2, 12<<20, ranges.Repair)
+			o.Priority, o.To.Role = ranges.Rescue, ranges.Voter
+			rescues = append(rescues, from.start(o, func() engine.View { return megabytes(12) }))
+		}
+		for _, s := range rescues {
+			succeeds(t, s)
+			if s.longest > 2*KeepAlive {
+				t.Errorf("its store heard nothing for %v, and so invited no voter", s.longest)
+			}
+		}
+		between(t, start, 2700*time.Millisecond, 3300*time.Millisecond)
+	})
+}
+
 func TestASlowDiskSlowsAStreamThatStillEnds(t *testing.T) {
 	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
 		from.serveClients()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 )
 
@@ -17,6 +18,7 @@ const idleTimeout = 5 * time.Second
 // A target is a node that offers are being made to.
 type target struct {
 	activity atomic.Uint64 // Counts signs that any stream which holds a slot is alive.
+	turn     chan struct{} // Holds a token unless a stream has it. See takesTurns.
 
 	// Under Manager.mu.
 	slots  flow.Slots // Offers past these wait here, without a connection.
@@ -29,11 +31,18 @@ type idleLink struct {
 	since time.Time
 }
 
+// takesTurns reports whether o is sent only while no other such snapshot is, to the same node. Those have no pace, and their
+// voters take new entries meanwhile. A link is divided among its connections, so several would leave the entries next to none of it.
+func takesTurns(o wire.Offer) bool {
+	return o.Priority == ranges.Rescue && o.To.Role != ranges.Learner && o.Bytes > 4*flow.ChunkBytes
+}
+
 func (m *Manager) holdTarget(node ranges.NodeID) *target {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.targets[node] == nil {
-		m.targets[node] = &target{}
+		m.targets[node] = &target{turn: make(chan struct{}, 1)}
+		m.targets[node].turn <- struct{}{}
 	}
 	m.targets[node].offers++
 	return m.targets[node]

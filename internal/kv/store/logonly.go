@@ -17,6 +17,9 @@ import (
 // leastLogOnlyBytes is what such voters may hold in all, however small the log's limit is.
 const leastLogOnlyBytes = 16 << 20
 
+// heldPerEntry bounds their entries, which each take memory, to as many as small writes would have within that.
+const heldPerEntry = 128
+
 // logOnlyHost is the store's side of those voters.
 type logOnlyHost Store
 
@@ -102,14 +105,20 @@ func (w *waitingReplica) closeVoter() {
 	}
 }
 
-// boundLogs has the voters take no more entries while they hold half of what the log may, since nothing can truncate those.
+// boundLogs has the voters take no more entries once the node can hold no more, since nothing can truncate those.
+// Beyond their part of the log's limit, that is for as long as its memory and its disk allow.
 func (h *logOnlyHost) boundLogs() {
-	var held int64
+	var held, entries int64
 	h.waiting.voters = slices.DeleteFunc(h.waiting.voters, func(r *replica.Replica) bool { return !r.Alive() })
 	for _, r := range h.waiting.voters {
-		held += r.Log.BytesAfter(0)
+		held, entries = held+r.Log.BytesAfter(0), entries+int64(r.Log.Last()-r.Log.Truncated())
 	}
-	h.node.LogOnlyFull = held > h.maxHeld()
+	h.node.LogOnlyFull = held > h.maxHeld() && (entries > h.maxHeld()/heldPerEntry || !h.canSpare(held))
+}
+
+// canSpare reports whether the disk could take so many bytes again, as when the log moves them, and still a range's copy.
+func (h *logOnlyHost) canSpare(held int64) bool {
+	return h.room == nil || held+2*h.node.Settings.RangeBytes <= h.room().ForVoter(ranges.Repair)
 }
 
 func (h *logOnlyHost) maxHeld() int64 { return max(h.node.Log.LimitBytes()/2, leastLogOnlyBytes) }

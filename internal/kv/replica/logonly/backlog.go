@@ -16,33 +16,33 @@ const (
 	// With what is on the way by then, that is the time that it gives a voter which does not answer.
 	lap = fitness.IgnoredAfter / 4
 
-	// maxCopyPerBacklog bounds the snapshot that a skip makes necessary. A node that has missed a little of many large ranges
-	// would otherwise need all its data again. Its log would fill meanwhile, and stop those ranges for much longer.
-	maxCopyPerBacklog = 16
+	// A skip is cheap if the snapshot that it makes necessary is at most cheapCopyPerBacklog times the backlog. Any other waits for
+	// dearLaps, which is all that an election leaves of 5 s: a node that has missed a little of many large ranges may need all its data again.
+	cheapCopyPerBacklog = 16
+	dearLaps            = 3
 )
 
 // ShouldSkip reports, at most once a lap, whether writes would wait too long for f to take its backlog.
 // The leader must ask in every Advance.
 func ShouldSkip(j *fitness.Judge, f *view.Follower, writesWait bool) bool {
-	if !writesWait || !gainsBySkipping(j.Leader, f) || majorityIsAhead(j) || !mayHaveSecondCopy(j.Leader) {
-		f.LapEnds = 0
+	if !writesWait || !couldSkip(j.Leader, f) || majorityIsAhead(j) || !mayHaveSecondCopy(j.Leader) {
+		f.LapEnds, f.Laps = 0, 0
 		return false
 	}
 	if f.LapEnds != 0 && !j.Due(f.LapEnds) {
 		return false
 	}
-	slow := f.LapEnds != 0 && j.Backlog(f) > 2*(j.Log.BytesAfter(f.LapFrom)-j.Log.BytesAfter(f.Match))
-	f.LapFrom, f.LapEnds = f.Match, j.Now().Add(lap)
+	slow := f.Laps > 0 && j.Backlog(f) > 2*(j.Log.BytesAfter(f.LapFrom)-j.Log.BytesAfter(f.Has()))
+	cheap := j.FarBehind(f) && j.Backlog(f) >= j.State.Size.Credible()/cheapCopyPerBacklog
+	skip := slow && (cheap || f.Laps >= dearLaps)
+	f.LapFrom, f.LapEnds, f.Laps = f.Has(), j.Now().Add(lap), f.Laps+1
 	j.Due(f.LapEnds)
-	return slow
+	return skip
 }
 
-// gainsBySkipping reports whether f is taking a backlog that is worth a snapshot, and could take that instead.
-func gainsBySkipping(l *view.Leader, f *view.Follower) bool {
-	if !l.FarBehind(f) || f.Match < l.Log.Truncated() || !f.Peer.Answers() || f.Peer.Stalled() || f.Peer.Full() {
-		return false
-	}
-	if l.Backlog(f) < l.State.Size.Credible()/maxCopyPerBacklog {
+// couldSkip reports whether f is taking a backlog, and could take a snapshot instead.
+func couldSkip(l *view.Leader, f *view.Follower) bool {
+	if l.Backlog(f) == 0 || f.Has() < l.Log.Truncated() || !f.Peer.Answers() || f.Peer.Stalled() || f.Peer.Full() {
 		return false
 	}
 	member, _ := l.Desc().Replica(f.ID)
