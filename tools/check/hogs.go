@@ -89,7 +89,7 @@ func forwardedHogs(delay time.Duration) func(*run) {
 			span := r.during(func() { time.Sleep(6 * time.Second) })
 			var peaks []int
 			for _, n := range r.nodes {
-				peaks, beat = append(peaks, int(n.peakMemory())>>20), max(beat, n.metric("drover_beat_microseconds"))
+				peaks, beat = append(peaks, int(n.peakMemory())>>20), max(beat, 1e6*n.metric("drover_beat_seconds"))
 			}
 			hogs.stop()
 			time.Sleep(3 * time.Second)

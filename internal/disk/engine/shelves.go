@@ -70,8 +70,8 @@ func (db *DB) openShelves() error {
 	s := &shelves{db: db, checkpointDue: wake.NewSignal()}
 	if len(description) > 0 {
 		err = s.open(description)
-	} else if err := CheckNoShelves(db.fs, db.dir); err != nil {
-		return err
+	} else if stray := CheckNoShelves(db.fs, db.dir); stray != nil {
+		return stray
 	} else if isNew := db.lastSpace.Load() == 0; db.opts.Convert || isNew && db.opts.Layout == OnShelves {
 		err = s.create()
 	} else {

@@ -143,7 +143,7 @@ func TestACrowdOfClientsLeavesItToTheLeader(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := startReading(t, 3)
 		crowd := []*Router{r.router}
-		for range 9 {
+		for range 29 { // Each reads about 100 times a second.
 			another := New(Config{Seeds: r.Addrs(1, 2, 3), Dialer: bubble.Dial})
 			t.Cleanup(another.Close)
 			mustDo(t, another, get("k"))
@@ -157,6 +157,10 @@ func TestACrowdOfClientsLeavesItToTheLeader(t *testing.T) {
 			time.Sleep(100 * time.Microsecond)
 		}
 		r.want(confirmedByLeader, atOnce)
+		for range 1000 {
+			mustDo(t, r.router, get("k"))
+		}
+		r.want(tentative, atOnce) // A caller who waits goes on asking.
 		time.Sleep(6 * time.Second)
 		for range 500 { // One client is no crowd.
 			r.want(tentative, atOnce)

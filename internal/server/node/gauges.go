@@ -39,7 +39,7 @@ func (h *storeHost) Collect(out chan<- prometheus.Metric) {
 	report("memory_budget_bytes", "What --memory allows.", h.budget.total)
 	report("log_lines_lost_total", "Lines of the log that standard error did not take.", h.cfg.LogQueue.Lost())
 	report("requests_open", "Requests that the store has yet to answer.", h.loop.open.Load())
-	report("beat_microseconds", "The time for which input gathers before each round of work, to save CPU. Zero unless the node is busy and its peers take over 3 ms to answer.", h.loop.beat.Length().Microseconds())
+	out <- prometheus.MustNewConstMetric(beatLength, prometheus.GaugeValue, h.loop.beat.Length().Seconds())
 	h.collectVersions(out)
 	h.collectClients(report)
 	h.collectStore(report)
@@ -48,6 +48,9 @@ func (h *storeHost) Collect(out chan<- prometheus.Metric) {
 	h.collectControlTraffic(out)
 	h.collectCluster(report, out)
 }
+
+var beatLength = prometheus.NewDesc("drover_beat_seconds",
+	"The time for which input gathers before each round of work, to save CPU. Zero unless the node is busy and its peers take over 3 ms to answer.", nil, nil)
 
 var controlSent = prometheus.NewDesc("drover_control_sent_bytes_total",
 	"Bytes sent to other nodes in heartbeats, and in each of the control plane's calls, without headers.", []string{"kind"}, nil)

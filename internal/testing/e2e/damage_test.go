@@ -230,13 +230,20 @@ func TestDamageThatAGetFindsIsHealed(t *testing.T) {
 	}
 	db, unharmed := s.dial(s.Nodes()...), slices.Repeat([]bool{true}, storedRanges)
 	for _, n := range leaders[:2] {
-		for found := false; !found; found = len(keptFiles(n)) > 0 || s.status().Nodes[n.ID()-1].Damage.Count > 0 {
+		found := func() bool { return len(keptFiles(n)) > 0 || s.status().Nodes[n.ID()-1].Damage.Count > 0 }
+		for first := true; first || !found(); first = false {
 			list, r := s.ranges(), 0
 			for r < storedRanges && !(unharmed[r] && list[r].Leader == n.ID()) {
 				r++
 			}
-			if r == storedRanges {
-				t.Fatalf("no get has made %v find damage", n)
+			if r == storedRanges { // Its ranges have other leaders before it has restarted, and set its files aside.
+				eventually(t, func() error {
+					if !found() {
+						return fmt.Errorf("no get has made %v find damage", n)
+					}
+					return nil
+				})
+				break
 			}
 			unharmed[r] = false
 			s.rot(n, r)
