@@ -69,6 +69,21 @@ BullMQ's jobs a second in the trial, with two changes to [programs](scripts.md):
 |---|---|---|---|---|
 | 183 | 335 | 812 | 1,760 | 7,874 |
 
+**Local reads are built** (`program/guess.go`). A program takes a key from its own node's leader unconfirmed, since even one that only reads answers only once its Commit has tested all that it saw.
+Three things differ from the trial:
+- A run that ends at a limit of size answers without testing all that it read, so with a stale guess the trial could give an error that was never true. Such a run is repeated with confirmed reads. So is any whose Commit has failed.
+- Only the range of the first key is guessed. A guess in another that had just lost its majority would hold up the whole queue in its Commit, where a read is set aside after 0.25 s.
+- Only values in memory, of up to 16 KiB, are guessed, so a slow disk is met by a read too.
+
+Scripts a second that each read ten undeclared keys of 10,000 and increment one, on three local nodes. The machine was crowded, so a round trip was dear, and an idle one will gain less. The runs alternated.
+
+| | Before | After |
+|---|---|---|
+| 50 connections | 155, 185, 190 (the count after 20 s) | 5,487, 5,874, 5,935 |
+| One | 118, 129, 139 | 723, 702, 766 |
+
+`chaos` passed with it for 30 s of killed coordinators, and 50 s of kills, pauses and partitions, with 10,061 transactions through Redis. BullMQ was not run again, since it needs collections.
+
 One queue for each range in `Runner` gained nothing for BullMQ, and 1.4 times where producers and consumers had different first keys. A slow script would hold up its range, so it is not to be built.
 
 ## What is left

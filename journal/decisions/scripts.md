@@ -35,3 +35,5 @@ The price: one connection's scripts on one key take a commit each, so a hot key 
 The 17 ordinary uses that need only Lua, `MULTI` and `FLUSHDB` ran unchanged at the first try. `chaos` sends its bank and lists through every Redis port too: in 30 s of killed coordinators, 5,417 such transactions committed and 7 ended as unknown, with no anomaly.
 
 The matching of django-redis's script is kept only for a cluster whose upgrade is unfinished. Refused there, that library would fall back on `GET` and `SET`, and lose increments that 0.2.0 kept.
+
+Later, programs came to [read their own range unconfirmed](collections.md#faster-scripts).

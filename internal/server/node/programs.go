@@ -6,6 +6,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/server/program"
 	"github.com/drover-kv/drover/internal/server/resp"
@@ -20,6 +21,15 @@ func (h *storeHost) newRunner() *program.Runner {
 
 func (n programNode) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
 	n.betweenRanges.Start(req, timeout, done)
+}
+
+func (n programNode) Guess(key []byte) (value []byte, found, known bool) {
+	route, routed := n.control.RouteOf(key)
+	if !routed {
+		return nil, false, false
+	}
+	resp, _, lookup := n.store.Peek(&wire.Request{Op: wire.Get, Range: route.Desc.ID, Key: key}, nil, clock.Now())
+	return resp.Value, resp.Code == wire.OK, lookup == replica.Answered
 }
 
 func (n programNode) Submit(req *wire.Request, done func(wire.Response)) {

@@ -30,6 +30,7 @@ var (
 // A state is what a key is thought to hold.
 type state struct {
 	statemachine.Held
+	guessed  bool          // It comes from Node.Guess, or from a program that had it from there.
 	timed    bool          // Its TTL is known, and not just statemachine.UnknownTTL.
 	deadline time.Duration // If that was read, on the range's clock,
 	anchor   wire.Anchor   // and what came with it.
@@ -42,7 +43,7 @@ type state struct {
 func (s state) carried(now clock.Time) state {
 	age := now.Sub(s.timedAt).Truncate(time.Millisecond)
 	if !s.timed || s.retimed || s.TTL != 0 && (age > time.Second || s.TTL <= age-s.aged) { // The range's clock drifts from this one.
-		return state{Held: s.Held}
+		return state{Held: s.Held, guessed: s.guessed}
 	} else if s.TTL != 0 {
 		s.TTL, s.aged = s.TTL-(age-s.aged), age
 	}
@@ -62,7 +63,9 @@ type Keys struct {
 	used       map[string]*use
 	order      []*use
 	conditions []wire.Condition
-	given      int // How many of those are the Program's own.
+	given      int  // How many of those are the Program's own.
+	guessed    bool // It has seen a state that is.
+	untested   bool // Its reply may rest on more than its conditions.
 
 	reserved int
 	hasTurn  bool
@@ -143,7 +146,7 @@ func (k *Keys) learnTTL(u *use) error {
 func (k *Keys) Discard() {
 	k.order = nil
 	if k.Check() != nil {
-		k.conditions = k.conditions[:k.given]
+		k.conditions, k.untested = k.conditions[:k.given], true
 	}
 }
 
@@ -186,6 +189,7 @@ func (k *Keys) publish() {
 // Reserve takes memory from what the node's programs share, until the run's batch has ended. If it fails, it takes none.
 func (k *Keys) Reserve(bytes int) error {
 	if int64(k.reserved+bytes) > k.runner.maxBytes {
+		k.untested = true
 		return ErrTooLarge
 	}
 	k.reserved += bytes

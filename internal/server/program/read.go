@@ -25,7 +25,15 @@ func (k *Keys) fetch(keys [][]byte) error {
 	for len(keys) > 0 {
 		var reqs []wire.Request
 		for ; len(keys) > 0 && len(reqs) < maxOpenReads; keys = keys[1:] {
-			_, known := k.view[string(keys[0])]
+			seen, known := k.view[string(keys[0])]
+			k.guessed = k.guessed || seen.guessed
+			if !known {
+				guessed, err := k.guess(keys[0])
+				if err != nil {
+					return err
+				}
+				known = guessed
+			}
 			if !known && !slices.ContainsFunc(reqs, func(req wire.Request) bool { return bytes.Equal(req.Key, keys[0]) }) {
 				reqs = append(reqs, wire.Request{Op: wire.Get, Key: keys[0]})
 			}

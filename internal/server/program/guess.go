@@ -1,0 +1,32 @@
+package program
+
+import (
+	"errors"
+
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// This file spares a run the round trip that confirms each read. Even a run that only reads, or whose script fails, answers
+// only once its Commit has tested all that it saw. So a stale value costs another run, and never a wrong answer.
+// The exception is a run that ends at a limit of size, which is repeated without guesses. guess_test.go checks both.
+
+// errGuessed ends such a run, and its batch.
+var errGuessed = errors.New("the reply rests on values that are neither confirmed nor tested")
+
+// guess puts a key in the view if this node has it at hand. It does so only in the range of the first key, which the Commit needs anyway.
+// Whether any other answers must show in a read, which holds up no queue. See setAside.
+func (k *Keys) guess(key []byte) (known bool, _ error) {
+	if k.job.wary || !k.runner.node.SpanOf(k.job.req.Key).Contains(key) {
+		return false, nil
+	}
+	value, found, known := k.runner.node.Guess(key)
+	if !known {
+		return false, nil
+	}
+	k.guessed = true
+	if err := k.Reserve(valueCopies * len(value)); err != nil {
+		return false, err
+	}
+	k.view[string(key)] = state{Held: statemachine.Held{Value: value, Found: found}, guessed: true}
+	return true, nil
+}
