@@ -137,7 +137,7 @@ func TestBacklogsDoNotCascade(t *testing.T) {
 		m.queuesMs[2] = 500
 		want(t, "with a third node that is grossly late", m.run(time.Minute), 0, 0, 1, 1, 1, 1)
 		m.queuesMs = []float64{1, 1, 500, 1, 1, 1}
-		want(t, "once the others have no queues", m.run(2*time.Second), 0, 0, 0, 1, 1, 1)
+		want(t, "once the others have no queues", m.run(3*tick), 0, 0, 0, 1, 1, 1)
 	}
 }
 
@@ -166,6 +166,15 @@ func TestABadSpellNearTheLimitTakesNoWeight(t *testing.T) {
 	}
 }
 
+func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
+	m := newMesh(4, 4, 4, 4, 150)
+	m.run(2 * time.Second)
+	m.queuesMs[3], m.queuesMs[4] = 12, 4
+	want(t, "afterwards", m.run(25*time.Second), 1, 1, 1, 1, 1)
+	m.queuesMs[3] = 30
+	want(t, "with gross lateness", m.run(2*time.Second), 1, 1, 1, 0, 1)
+}
+
 func TestANodeThatHasRecoveredDoesNotHideAMuchSlowerOne(t *testing.T) {
 	m := newMesh(7, 2, 2, 2, 2)
 	m.run(11 * time.Second)
@@ -178,7 +187,7 @@ func TestANodeThatHasRecoveredDoesNotHideAMuchSlowerOne(t *testing.T) {
 
 func TestTheLoadThatASlowNodeShedsDoesNotMakeItSeemCured(t *testing.T) {
 	m := newMesh(1, 1, 6)
-	m.run(longLate)
+	m.run(2 * time.Second)
 	copy(m.queuesMs, []float64{6, 6, 11})
 	want(t, "while the others take over", m.run(5*time.Second), 1, 1, 0)
 	want(t, "in the end", m.run(time.Minute), 1, 1, 1)
@@ -193,7 +202,7 @@ func TestAWeightFallsOnlyWhileOthersHaveRoom(t *testing.T) {
 	m := newMesh(2, 2, 2, 150)
 	m.busy = 0.9
 	want(t, "among busy nodes with short queues", m.run(2*time.Second), 1, 1, 1, 0)
-	m = newMesh(60, 60, 60, 170)
+	m = newMesh(60, 60, 60, 350)
 	m.busy = 0.9
 	want(t, "in an overload", m.run(time.Minute), 1, 1, 1, 1)
 	m.behind = []ranges.NodeID{4}
@@ -235,20 +244,29 @@ func fallsAmidNoise(t *testing.T, seed uint64) int {
 }
 
 func TestNoiseThatGoesFromNodeToNodeSoonLowersNoWeight(t *testing.T) {
-	m := newMesh(slices.Repeat([]float64{6}, 20)...)
-	for i := range 20 {
-		m.queuesMs[i] = 16
-		m.run(2 * time.Second)
-		m.queuesMs[i] = 6
-		m.run(19 * time.Second)
-	}
-	if m.falls > 3 {
-		t.Errorf("%d weights fell in seven minutes", m.falls)
+	for _, late := range []float64{16, 35} {
+		m := newMesh(slices.Repeat([]float64{6}, 20)...)
+		for i := range 20 {
+			m.queuesMs[i] = late
+			m.run(2 * time.Second)
+			m.queuesMs[i] = 6
+			m.run(19 * time.Second)
+		}
+		if m.falls > 3 {
+			t.Errorf("%d weights fell in seven minutes", m.falls)
+		}
 	}
 }
 
 // Near their limit, nodes that lead over a fifth more than a plain share fall behind, and those that lead little look well.
 func TestReliefDoesNotRunAwayNearTheLimit(t *testing.T) {
+	relieveNearTheLimit(t, 3*time.Second)
+	if relieveNearTheLimit(t, 2*longLate) == 0 {
+		t.Error("the delays never reach the rule")
+	}
+}
+
+func relieveNearTheLimit(t *testing.T, spell time.Duration) (falls int) {
 	const nodes = 12
 	m := newMesh(slices.Repeat([]float64{14}, nodes)...)
 	m.busy = 0.7
@@ -264,7 +282,7 @@ func TestReliefDoesNotRunAwayNearTheLimit(t *testing.T) {
 		for i, weight := range weights {
 			share := weight * nodes / sum
 			m.queuesMs[i] = 4 + 10*share
-			if share > 1.15+0.02*float64(i) || i < 2 && elapsed < 3*time.Second {
+			if share > 1.15+0.02*float64(i) || i < 2 && elapsed < spell {
 				m.queuesMs[i] = 150
 			}
 		}
@@ -273,6 +291,7 @@ func TestReliefDoesNotRunAwayNearTheLimit(t *testing.T) {
 	if slices.Min(weights) < 1 || m.falls > 2 {
 		t.Errorf("two short delays have made %d weights fall, and left them at %v", m.falls, weights)
 	}
+	return m.falls
 }
 
 func TestEmptyNewcomersDoNotRaiseTheBudget(t *testing.T) {
