@@ -95,6 +95,7 @@ func TestAPeerIsBlamedOnlyBesideTheOthers(t *testing.T) {
 		"near its limit":            {[]fakePeer{queues(30 * ms), queues(450 * ms)}, health.Prompt},
 		"late beside calm ones":     {[]fakePeer{queues(8 * ms), queues(450 * ms)}, health.Slow},
 		"backlogged":                {[]fakePeer{queues(2 * ms), queues(1100 * ms)}, health.Backlogged},
+		"swamped beside busy ones":  {[]fakePeer{queues(15 * ms), queues(1100 * ms)}, health.Backlogged},
 		"one of two slow ones":      {[]fakePeer{queues(ms), queues(ms), queues(150 * ms), queues(150 * ms)}, health.Slow},
 		"the main partner":          {[]fakePeer{joiner, queues(150 * ms)}, health.Slow},
 		"a slow disk":               {[]fakePeer{syncs(ms), syncs(100 * ms)}, health.Prompt},
