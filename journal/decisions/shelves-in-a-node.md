@@ -49,6 +49,9 @@ A receiver in `flood` spends 1.3 s/GB in `pwrite`, most of it on first touches o
 - **"Once the data is on shelves, Pebble's damage is only of records."** One block of records reaches from one space to the next, over the keys where data would lie. The salvage read that gap, and gave up 19 replicas of 20.
   An end-to-end test found it at its first run on shelves. It now reads only the spans that are still to be converted.
 - **"Folds stop at three eighths of the reserve, so a checkpoint always has room."** They judged by a reading of the disk that was late, and 24 MB of files then waited for a checkpoint that could not write. Folds now wait once the files that they have retired pass half of the room.
+- **"What a checkpoint must still write is the buffers."** With keys of 1 KB and empty values it is mostly lists, each written twice. In `TestDeletingSmallValuesFromAFullDiskFreesIt`, which had passed, one node ran down to 60 MiB,
+  under the quarter of its reserve, with 111 MB of trays waiting for a checkpoint that could not write. It stayed so. Lists now count as unwritten, are saved sooner as room shrinks, and are not merged into tiers without room.
+  Which of the three mattered was not isolated. The fullest disk then stopped at 290 and 306 MiB.
 - **Most tests of salvage passed at once, on nothing.** Their store writes to space 1 without asking for it, a snapshot then got that space, and on shelves a snapshot replaces its whole space. The few that failed showed it.
 - **A new directory waited for its first flush,** which a full disk refuses. Only the first file of shelves waits for that now.
 - **A checkpoint that lacked room held the committer,** and so every view. A full node could not have sent its ranges away.
@@ -62,12 +65,13 @@ A receiver in `flood` spends 1.3 s/GB in `pwrite`, most of it on first touches o
 | `TestShelvesUnderFailedIO` | Nine kinds of failure at every operation. Shapes 0 and 3 have been run |
 | `TestAConversionSurvivesAPowerCutAtAnyStep`, `TestSalvageDuringAConversion` | Under writes and drops |
 | `e2e` | 44 tests of damage, full disks, `recover`, backups and merges. Three of their cases look for users' keys in Pebble's files, and are skipped. One more test goes from 0.4.0 through a conversion |
-| `chaos` | 60 s of all faults with mixed layouts; 50 s of stalled and corrupt disks on shelves; 30 s of `kill-all`, corrupt disks, joins and drains, mixed |
+| `chaos` | 60 s of all faults with mixed layouts; 50 s of stalled and corrupt disks on shelves; 30 s of `kill-all`, corrupt disks, joins and drains, mixed; an upgrade from 0.4.0, mixed |
 | `tools/blockfault`, on ext4 | `power`, `failed-writes`, `salvage-power`, `bad-sector`, `read-outage` and `full`, once each |
 
 ## What is missing
 None of these gives a wrong answer, or loses what another replica has.
 
+- **A node that gets below a quarter of its reserve frees nothing,** even files that are wholly dead, until something else makes room: only a checkpoint lets a file go.
 - **Damage restarts the node,** as on Pebble.
 - **A bad block costs the keys from its own first to the next block's.** So it may cost the replica of a neighbouring range that has no key in it, which Pebble's bounds of blocks spare.
 - **A lost description costs all of the node's data,** as a lost journal does. It has a copy, made a moment after each flush.

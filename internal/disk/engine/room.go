@@ -17,7 +17,7 @@ import (
 // to take. With large memtables that can be more than a small disk's whole reserve.
 func (db *DB) UnwrittenBytes() int64 {
 	if db.shelves != nil {
-		return db.Backlog() + db.shelves.store.Stats().BufferBytes
+		return 2*db.Backlog() + db.shelves.store.Stats().UnwrittenBytes // A write may be nearly all key.
 	}
 	return db.Backlog() + db.committer.unflushed.bytes()
 }

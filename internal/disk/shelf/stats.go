@@ -16,6 +16,8 @@ type Stats struct {
 
 	// MemoryBytes is what the store holds now, outside folds and scans. BufferBytes is the part that is on no disk yet.
 	MemoryBytes, BufferBytes int64
+	// UnwrittenBytes is the most that the next checkpoint must write. Each key is in two lists.
+	UnwrittenBytes int64
 	// IndexBytes and ListBytes are what all indexes, and all keys of later writes, would take if they were loaded.
 	IndexBytes, ListBytes int64
 	// ShortOfMemory says that memory and not room decides when to fold, so more is written, or that reads must load indexes again.
@@ -67,6 +69,7 @@ func (s *Store) currentStats() *Stats {
 		trayRoom: o.trayBytesFor(sums.baseBytes),
 		listRoom: max(o.residentBytes()*4/5-sums.indexBytes, o.residentBytes()/4, 1),
 	}
+	stats.UnwrittenBytes = 2 * (sums.bufferBytes + sums.runBytes)
 	stats.spare, stats.Mood = o.Spare(), s.chores.mood
 	if stats.Mood == Patient { // A drop frees nothing of trays, so it must not take their room.
 		stats.trayRoom = max(stats.trayRoom, o.trayBytesFor(sums.baseFileBytes))

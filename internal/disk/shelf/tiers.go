@@ -121,6 +121,9 @@ type saving struct {
 func (s *Store) saveRuns() error {
 	// Under an even load all tiers fill at the same checkpoint, and each may need reads. So most must wait for a later one.
 	promotions := 64 + len(s.unsaved)/8
+	if s.opts.Spare() < 8*s.sums.listBytes { // They write all those keys again, twice, and free nothing.
+		promotions = 0
+	}
 	return s.byColumn(inOrder(s.unsaved), func(tray *file, shelves []*shelf) error {
 		for len(shelves) > 0 {
 			var savings []saving

@@ -108,7 +108,7 @@ func (s *Store) makeRoom() error {
 			return err
 		}
 	}
-	if s.sums.runBytes > s.opts.unsavedBytes() {
+	if s.sums.runBytes > min(s.opts.unsavedBytes(), max(s.opts.Spare()/16, s.opts.smallBaseBytes())) {
 		return s.saveRuns()
 	}
 	return nil
