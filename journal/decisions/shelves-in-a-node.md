@@ -71,6 +71,9 @@ A receiver in `flood` spends 1.3 s/GB in `pwrite`, most of it on first touches o
 ## What is missing
 None of these gives a wrong answer, or loses what another replica has.
 
+- **Deletes of long keys can wedge a full disk.** `TestDeletingSmallValuesFromAFullDiskFreesIt`, with keys of 1 KB and empty values, still fails on shelves in some runs, and so may `.ci/slow`.
+  Since lists are counted it has passed once, been cut short once, and failed once: after 358,175 of 489,570 deletes a disk had no room at all, and deletes stopped. Reads went on, also after a restart.
+  The cause is not traced. Each such delete writes its key twice, so they may simply outrun the folds, and nothing slows them by the room that is left.
 - **A node that gets below a quarter of its reserve frees nothing,** even files that are wholly dead, until something else makes room: only a checkpoint lets a file go.
 - **Damage restarts the node,** as on Pebble.
 - **A bad block costs the keys from its own first to the next block's.** So it may cost the replica of a neighbouring range that has no key in it, which Pebble's bounds of blocks spare.
