@@ -227,7 +227,6 @@ Written by `go run ./tools/journal`.
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [`drover recover` is slow after repeated damage](bugs/recover-is-slow-after-repeated-damage.md)
-- [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
@@ -633,6 +632,7 @@ Written by `go run ./tools/journal`.
 - [`recover` passed over a silent address of a removed node, and brought back old data](bugs/recover-passes-over-a-removed-address.md)
 - [`recover` passes over a silent address in `--addr`, and brings back old data](bugs/recover-passes-over-a-silent-address.md)
 - [`recover` seemed to set aside a range that had a majority](bugs/recover-sets-aside-a-range-with-a-majority.md)
+- [A recovery leaves out a part's log if its parent has dropped the split](bugs/recover-stops-at-a-dropped-split.md)
 - [A recovery left out the surviving log of a merged range](bugs/recover-stops-at-a-merge.md)
 - [`recover` was slow if a merge was frozen](bugs/recover-waits-for-a-frozen-merge.md)
 - [`recover` took 12 minutes while working ranges split](bugs/recover-waits-for-splits.md)

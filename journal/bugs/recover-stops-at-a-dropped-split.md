@@ -1,6 +1,6 @@
 # A recovery leaves out a part's log if its parent has dropped the split
 
-Status: open. It is fixed for a part whose log has a baseline, as nearly all do that get their first write under 0.4.0.
+Status: fixed, by [a seal that any leader can take](#a-seal-that-any-leader-can-take). What no leader has read stays a limit.
 
 **How it shows.** The manual lists it as an exception. The only copy of some keys is from before they split from a range that still works. That range truncates its log before `recover --yes` begins to keep it.
 The part's own logs have all its writes, but the keys get the old copy's values. Their span is listed, and the copy is marked as a leftover.
@@ -41,15 +41,38 @@ The rest was the fault: it saves no work, since a range is read once. Now a node
 The price is one busy background worker, and overwritten data that stays, for as long as a crowd of new ranges takes to read. That was not measured with large ranges.
 We first dropped the rest only while over 64 waited. But the last 64 then waited as long as ever, and a change of leader would have cost their baselines.
 
-**What is left.** A part without a baseline. For one that 0.3.0 first wrote to, no fix can exist: see the second row above.
-A leader also logs none if it loses the range before it has read it, or if the range was born with 64 KiB of locks. A range may hold 64 MiB of those, so no greater limit on one entry closes that.
-By the code, it also drops a baseline whose read ends during a transfer of leadership or a merge, even if that is then given up. No test shows that.
-An independent review upheld the proof for 0.3.0, so that case is closed as a limit. **The proof does not cover these,** which is why the entry stays open. They are a choice: no write waits for a baseline.
-Followers could hold a view too, and hash it once they lead. That was not built: each would need a timer to let go of it, and a restart of all three would still lose the view.
+**What that left.** A part without a baseline. For one that 0.3.0 first wrote to, no fix can exist: see the second row above. An independent review upheld that proof.
+A leader also logged none if it lost the range before it had read it, if its read ended during a transfer of leadership or a merge, or if the range was born with 64 KiB of locks.
 
 **Tests.** `TestARecoveryReplaysAPartWhoseParentHasDroppedTheSplit`, `TestARecoveryReplaysNothingPastADroppedWrite`, and `TestAReplayFromBaselinesGivesWhatTheReplicasHad`, whose 20 seeds all fail without the fix.
-`TestARecoveryListsAPartWithoutABaseline` demands the copy's value, in a span that is listed as a leftover. `TestARecoveryReplaysAPartWhoseFirstLeaderDiedBeforeItsBaseline` is expected to fail.
-That used to make its first write before the logs were truncated, and so failed without its fault too. It now passes without it.
+`TestARecoveryListsAPartWithoutABaseline` demands the copy's value, in a span that is listed as a leftover.
 `TestARecoveryReplaysAPartThatWasFirstWrittenInACrowd` and `TestARecoveryReplaysAPartThatWasFirstWrittenOnATightDisk` fail with the rules of 0.4.0.
 
 A real node kept old files, split, took 500 MB into the parent, a put and an increment into the part, and then got a bad block there. `recover` used to lose both writes, and now keeps both. With a write in the gap it keeps neither, as before.
+
+## A seal that any leader can take
+The first three ways had one cause: the hash was of a moment that only one leader's memory held. We had taken it that the hash must be of the data *before* the first write.
+It need not. A replay can start from the range's records without any proof, and be judged later: if it comes to the hash of any later state, it has that state.
+
+So the baseline is now two entries. The *origin* has the records. It needs no read, and precedes the first write, which therefore cannot commit without it. Applying it leaves a record in the range's state, which says that a *seal* is owed.
+Any leader that finds that record hashes the range as it is then, and logs the hash with its index. That deletes the record. A restart, a snapshot and a split all carry it.
+The seal covers sessions and locks too, since a test of a value that was later overwritten leaves its trace only there.
+
+An origin leaves out locks of over 64 KiB, and the replay takes them from the copy. If the copy lacks them, the dropped entries wrote to the part's keys, and the seal tells.
+
+| Rejected, on paper | Why |
+|---|---|
+| Followers hold a view too | Each needs a timer to let go of it, and a restart of all three loses it |
+| The first write waits for the hash | It closes all, but every split of a busy range would stop its writes for a read of the whole part, and for those of all parts that are queued before it |
+| A split waits until its range is sealed | The replay would stay within one log. But a hot range could not split behind a queue of reads |
+| Hash each part before the split, and note the last write to it meanwhile | It closes all too, and no write waits. But every split does, also into parts that are never written, and merged and rebuilt ranges would still need the present way |
+
+**It also gains** that no view is held while a range waits for its turn, so a crowd of new ranges keeps no overwritten data. And a dropped write that the part has overwritten by its seal no longer costs the log.
+
+**Cost.** One more entry for each new range, and a record while it is unsealed, from cluster version 0.5.0 on. Until then leaders log the old kind. A recovery replays a log that it may then discard.
+
+**The limit.** All copies of the part's data are lost after its first write, and before any leader has read it to its end. The disks then hold the same as if the dropped entries had written to it, which is the second row of the first table.
+Only the two designs above that make something wait would close that. The span is listed.
+
+**Tests.** `TestARecoveryReplaysAPartWhoseFirstLeaderDiedBeforeItsBaseline`, `TestARecoveryReplaysAPartThatWasSealedLate` and `TestARecoveryReplaysAPartThatWasBornWithLargeLocks` fail without the fix.
+`TestARecoveryListsAPartThatWasNeverSealed` holds the limit, and `TestARecoveryReplaysFromABaselineOfVersion4` the old kind.

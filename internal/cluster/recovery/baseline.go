@@ -1,11 +1,13 @@
 package recovery
 
 // The entries that lead from an old copy to a part's first write may be gone, although the part's logs have all its writes.
-// Those follow from the copy just if nothing in between changed its keys, which the part's statemachine.Baseline tells.
+// Those follow from the copy if nothing in between changed its keys. So they are replayed over it on trial, from the part's
+// statemachine.Origin, and kept if that comes to just what one of its Seals tells.
 
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -15,9 +17,13 @@ import (
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
-// A baseline is of a state that its leader had applied. So it is true even if its entry never committed.
+type seals map[ranges.RangeID][]statemachine.Seal
+
+// A baseline is a state from which a replay may go on. Like a seal, it is of one that a leader had applied, and so is true even if its entry never committed.
 type baseline struct {
 	statemachine.Baseline
+	IsOrigin, OmitsLocks bool // An origin has no Sum.
+
 	Desc    *ranges.Descriptor
 	Applied ranges.Index
 }
@@ -40,15 +46,11 @@ func (r *run) findBaselines(ctx context.Context, s *diagnosis, nodes []nodeInfo)
 			continue
 		}
 		for e, err := range j.fetch(ctx, r.env, log.Range, log.Readable()) {
+			if err == nil {
+				err = s.noteBaseline(log.Range, e.command())
+			}
 			if err != nil {
 				return err
-			}
-			if c, ok := e.command().(statemachine.Baseline); ok {
-				state, err := statemachine.Load(engine.Home{Range: log.Range}, c.Records)
-				if err != nil {
-					return err
-				}
-				s.baselines = append(s.baselines, baseline{c, state.Desc, state.Applied})
 			}
 		}
 	}
@@ -58,8 +60,36 @@ func (r *run) findBaselines(ctx context.Context, s *diagnosis, nodes []nodeInfo)
 	return nil
 }
 
-// resume follows the last entry that can be applied to state. It replays on from each later baseline that
-// the data matches, and finishes the rest of span.
+func (s *diagnosis) noteBaseline(id ranges.RangeID, command statemachine.Command) error {
+	var base baseline
+	switch c := command.(type) {
+	case statemachine.Baseline:
+		base.Baseline = c
+	case statemachine.Origin:
+		base.Records, base.IsOrigin, base.OmitsLocks = c.Records, true, c.OmitsLocks
+	case statemachine.Seal:
+		if !slices.Contains(s.seals[id], c) {
+			s.seals = with(s.seals, id, append(s.seals[id], c))
+		}
+		return nil
+	default:
+		return nil
+	}
+	state, err := statemachine.Load(engine.Home{Range: id}, base.Records)
+	if err == nil {
+		base.Desc, base.Applied = state.Desc, state.Applied
+		s.baselines = append(s.baselines, base)
+	}
+	return err
+}
+
+// A trial is a replay from a baseline. It finishes only keys of which a hash has shown that it has them just as their range had.
+type trial struct{ proven ranges.Spans }
+
+// doubts reports whether a replay of span is on trial. A split only narrows a span, so none is proven in part. t may be nil.
+func (t *trial) doubts(span ranges.Span) bool { return t != nil && len(t.proven.Within(span)) == 0 }
+
+// resume follows the last entry that can be applied to state. It tries each later baseline, and finishes the rest of span.
 func (b *builder) resume(ctx context.Context, state *statemachine.State, span ranges.Span) error {
 	var resumed ranges.Spans
 	for _, base := range b.job.Baselines {
@@ -67,16 +97,11 @@ func (b *builder) resume(ctx context.Context, state *statemachine.State, span ra
 		if !overlaps || len(resumed.Within(within)) > 0 || base.compare(baseline{Desc: state.Desc, Applied: state.Applied}) <= 0 {
 			continue
 		}
-		later, err := b.skipTo(ctx, state, base)
+		proven, err := b.try(ctx, state, base, within)
 		if err != nil {
 			return err
-		} else if later == nil {
-			continue
 		}
-		if err := b.replay(ctx, later, within); err != nil {
-			return err
-		}
-		resumed = ranges.Union(append(resumed, within)...)
+		resumed = ranges.Union(append(resumed, proven...)...)
 	}
 	for _, rest := range resumed.Complement().Within(span) {
 		if err := b.finish(ctx, state, rest); err != nil {
@@ -86,35 +111,59 @@ func (b *builder) resume(ctx context.Context, state *statemachine.State, span ra
 	return nil
 }
 
-// skipTo returns a baseline's state if the replay that has led to state has all of its live keys, just as they were then.
-// It then deletes those that had expired, since that state may know of nothing left to sweep. Otherwise it returns nil.
-func (b *builder) skipTo(ctx context.Context, state *statemachine.State, base baseline) (*statemachine.State, error) {
-	span := base.Desc.Span
-	if held, _ := span.Intersect(state.Desc.Span); held != span || b.from == nil || b.system != nil || len(b.from.Unreadable.Within(span)) > 0 {
+// try replays from base over the keys that state has, and returns what it has finished of span. It leaves the keys as they were.
+func (b *builder) try(ctx context.Context, state *statemachine.State, base baseline, span ranges.Span) (ranges.Spans, error) {
+	whole := base.Desc.Span
+	if held, _ := whole.Intersect(state.Desc.Span); held != whole || b.from == nil || b.system != nil || len(b.from.Unreadable.Within(whole)) > 0 {
 		return nil, nil
 	}
 	later, err := statemachine.Load(engine.Home{Range: base.Desc.ID}, base.Records)
 	if err != nil {
 		return nil, err
 	}
-	var expired []string
+	if base.OmitsLocks {
+		later.BorrowLocks(state)
+	}
+	changes, outer := b.changes, b.trial
+	defer func() { b.changes, b.trial = changes, outer }()
+	b.changes, b.trial = maps.Clone(changes), &trial{}
+
+	// The later state may know of nothing left to sweep, and after a merge it would take a deadline for part of a value.
 	sum, err := statemachine.Hash(base.Records, func(visit func(key, value []byte) bool) error {
-		return b.merge(span, func(key, value []byte) error {
+		return b.merge(whole, func(key, value []byte) error {
 			if hasExpired(value, state.Decoder(), later.Decoder()) {
-				expired = append(expired, string(key))
+				b.changes[string(key)] = change{deleted: true}
 			} else {
 				visit(key, value)
 			}
 			return ctx.Err()
 		})
 	})
-	if err != nil || sum != base.Sum {
+	if err != nil || !base.IsOrigin && sum != base.Sum {
 		return nil, err
+	} else if !base.IsOrigin {
+		b.trial.proven = ranges.Union(span)
 	}
-	for _, key := range expired {
-		b.changes[key] = change{deleted: true}
+	err = b.replay(ctx, later, span)
+	return b.trial.proven, err
+}
+
+// testSeal ends the trial of span if a seal was taken of just this state.
+func (b *builder) testSeal(ctx context.Context, state *statemachine.State, span ranges.Span) error {
+	if !b.trial.doubts(span) {
+		return nil
 	}
-	return later, nil
+	seals := b.job.Seals[state.Desc.ID]
+	if !slices.ContainsFunc(seals, func(s statemachine.Seal) bool { return s.At == state.Applied }) {
+		return nil
+	}
+	sum, err := statemachine.SealSum(state.Records(), state.Decoder(), func(visit func(key, value []byte) bool) error {
+		return b.merge(state.Desc.Span, func(key, value []byte) error { visit(key, value); return ctx.Err() })
+	})
+	if slices.Contains(seals, statemachine.Seal{At: state.Applied, Sum: sum}) || mutant.On("replay-trusts-any-seal") {
+		b.trial.proven = ranges.Union(append(b.trial.proven, span)...)
+	}
+	return err
 }
 
 // hasExpired reports whether a value that was stored under one decoder is gone by a later one.

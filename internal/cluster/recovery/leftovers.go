@@ -53,7 +53,7 @@ func (r *run) markEmptyLeftovers(ctx context.Context, s *diagnosis, nodes []node
 
 // eachHolder calls f with the place of each node that holds a wanted copy of some stretches, and a job that has those.
 func (r *run) eachHolder(s *diagnosis, nodes []nodeInfo, wanted func(*plan.Copy) bool, f func(int, job, []*plan.Stretch) error) error {
-	base := job{Logs: s.Logs, Baselines: s.baselines, Survivors: membersOf(nodes)}
+	base := job{Logs: s.Logs, Baselines: s.baselines, Seals: s.seals, Survivors: membersOf(nodes)}
 	held := map[string][]*plan.Stretch{}
 	for i, stretch := range s.stretches {
 		if stretch.From != nil && wanted(stretch.From) {

@@ -30,6 +30,7 @@ type job struct {
 
 	Logs      []plan.Log // The outlines of all nodes' logs.
 	Baselines []baseline `json:",omitempty"` // The earliest first.
+	Seals     seals
 	Survivors []membership.Member
 
 	Gate wire.Gate `json:",omitempty"` // That of the newest member list. A copy may have missed the start of a restore, or its end.
@@ -110,6 +111,7 @@ type builder struct {
 	data    reader     // Where the copy's keys are read.
 	changes map[string]change
 	unsure  map[string]bool // See unsure.go.
+	trial   *trial          // Set during a replay from an origin.
 }
 
 // A change is what a key holds after the replay.
@@ -170,6 +172,9 @@ func (b *builder) replay(ctx context.Context, state *statemachine.State, span ra
 	id := state.Desc.ID
 	segments := plan.Replay(state.Desc, plan.Position{Index: state.Applied, Term: state.AppliedTerm}, b.logs[id])
 	for e, err := range b.job.fetch(ctx, b.env, id, segments) {
+		if err == nil {
+			err = b.testSeal(ctx, state, span)
+		}
 		if err != nil {
 			return err
 		}
@@ -189,6 +194,9 @@ func (b *builder) replay(ctx context.Context, state *statemachine.State, span ra
 		if !holds {
 			return nil
 		}
+	}
+	if err := b.testSeal(ctx, state, span); err != nil || b.trial.doubts(span) {
+		return err
 	}
 	return b.resume(ctx, state, span)
 }

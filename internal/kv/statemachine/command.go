@@ -11,7 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// A Command is what an entry holds when it does not hold Writes: a Split, Measured, Checksum, Baseline,
+// A Command is what an entry holds when it does not hold Writes: a Split, Measured, Checksum, Origin, Seal, Baseline,
 // Marker, Swept, Keep, Freeze, Renew, Merge or End, or a MoveStep inside one of Raft's changes of membership.
 type Command any
 
@@ -25,6 +25,8 @@ const (
 	kindMoveStep
 	kindDecidedWrites // Conditional writes, of which some or all are decided.
 	kindBaseline
+	kindOrigin
+	kindSeal
 )
 
 // The commands of expiry.
@@ -298,7 +300,11 @@ func Decode(data []byte) (Command, error) {
 	case kindChecksum:
 		c = Checksum{Nonce: codec.Uint[uint64](r)}
 	case kindBaseline:
-		c = readBaseline(r)
+		c = Baseline{Sum: r.Fixed(), Records: readRecords(r)}
+	case kindOrigin:
+		c = Origin{OmitsLocks: r.Bool(), Records: readRecords(r)}
+	case kindSeal:
+		c = Seal{At: codec.Uint[ranges.Index](r), Sum: r.Fixed()}
 	case kindMoveStep:
 		c = MoveStep{Step: codec.Uint[ranges.Step](r), Desc: ranges.ReadDescriptor(r), Reason: string(r.Bytes())}
 	case kindMarker:

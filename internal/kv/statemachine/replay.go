@@ -55,7 +55,7 @@ func (s *State) Replay(data []byte, b *engine.Batch, get func(key, buf []byte) (
 		s.Measured(c)
 	case Keep, Freeze, Renew, Merge, End: // The merged range is not made. Its keys are as the two old ones have them.
 		s.Reshape(c, b)
-	case Checksum, Baseline:
+	case Checksum, Origin, Seal, Baseline: // A range that is rebuilt has an Origin of its own.
 	default:
 		return nil, fmt.Errorf("cannot replay a %T", command)
 	}

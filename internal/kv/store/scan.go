@@ -12,8 +12,7 @@ import (
 // time, and a pause many times as long follows it. So scans take a small, fixed share of the
 // node, however much is written.
 //
-// Baselines get no pause. A range needs only one, and while that waits it keeps storage from dropping
-// what is overwritten, and is lost if the leader changes.
+// Baselines get no pause. A range needs only one, and until it has that, a recovery may be unable to use its log.
 type scans struct {
 	queue []*replica.Replica
 	next  clock.Time

@@ -3,14 +3,13 @@ package sim
 import (
 	"fmt"
 	"testing"
-	"time"
 )
 
 // The leader commits a change of members, tells its followers, and in the same turn learns that it cannot read an entry of
 // another range. That ends its process before the ledger has looked, which must not take the commit for one that a follower has inferred.
 func TestALeaderThatDiesAsItTellsOfACommitHasMadeIt(t *testing.T) {
 	judged := 0
-	for late := time.Duration(0); late < 3*ms; late += 50 * us {
+	for late := -3 * ms; late < 3*ms; late += 50 * us {
 		p := plainProfile(4)
 		p.log.CacheBytes, p.turn = 1, ms
 		s := newScript(t, p)

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // The part's logs have all of its writes, but its parent works, and has dropped the entries that lead to the split.
@@ -95,9 +93,6 @@ func TestARecoveryListsAPartWithoutABaseline(t *testing.T) {
 }
 
 func TestARecoveryReplaysAPartWhoseFirstLeaderDiedBeforeItsBaseline(t *testing.T) {
-	if knownbug.Expect(t, "recover-stops-at-a-dropped-split", "the write is lost") {
-		return
-	}
 	s := recoverThePart(t, plainProfile(4), "put x old\nwait 5s\nkeep-data n1\nsplit m"+dropTheSplit+`late-scans n1 by=3s
 		put w first
 		wait 1s
@@ -108,6 +103,67 @@ func TestARecoveryReplaysAPartWhoseFirstLeaderDiedBeforeItsBaseline(t *testing.T
 		wait 2s`)
 	if got := s.run("get x"); got != "get x: ok new\n" {
 		t.Errorf("the write is lost: %s", got)
+	}
+}
+
+// Whatever keeps the first leader from logging its seal, a later one does.
+func TestARecoveryReplaysAPartThatWasSealedLate(t *testing.T) {
+	for name, meanwhile := range map[string]string{
+		"all restart":            "wait 1s\nkill n1 n2 n3\nheal",
+		"transfer":               "transfer r3 n2",
+		"transfer is given up":   "wait 2500ms\ndrop to=n2 range=r3\ntransfer r3 n2\nwait 3s\npass",
+		"split and a new leader": "split r3 t\nwait 1s\nkill n1\nheal",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := recoverThePart(t, plainProfile(4), "put x old\nwait 5s\nkeep-data n1\nsplit m"+dropTheSplit+
+				"lead r3 n1\nlate-scans by=3s\nput x new\nput n new\n"+meanwhile+"\nwait 10s")
+			if got := s.run("get x\nget n"); got != "get x: ok new\nget n: ok new\n" {
+				t.Errorf("a write is lost:\n%s", got)
+			}
+		})
+	}
+}
+
+// The copy has the locks, which are too large for the part's origin.
+func TestARecoveryReplaysAPartThatWasBornWithLargeLocks(t *testing.T) {
+	large := strings.Repeat("v", 70<<10)
+	s := recoverThePart(t, plainProfile(4), `split c
+		put x old
+		drop type=resolve
+		drop type=ask
+		commit a:>1 y:>`+large+`
+		wait 5s
+		keep-data n1
+		split r3 m
+		wait 1s
+		fill d kib=400
+		wait 5s
+		put x new
+		pass
+		wait 10s`)
+	if got := s.run("get x"); got != "get x: ok new\n" {
+		t.Errorf("the write is lost: %s", got)
+	}
+	if got := s.run("get y:"); !strings.HasPrefix(got, "get y:: ok") {
+		t.Errorf("the transaction is torn: %.80s", got)
+	}
+}
+
+// Until its upgrade is finished, a cluster logs baselines of the old kind.
+func TestARecoveryReplaysFromABaselineOfVersion4(t *testing.T) {
+	const old = "cluster-version 0.4.0\n"
+	if got := recoverPastADroppedSplit(t, old).run("get x"); got != "get x: ok new\n" {
+		t.Errorf("the write is lost: %s", got)
+	}
+	if got := recoverPastADroppedSplit(t, old+"put y between\n").run("get x"); got != "get x: ok old\n" {
+		t.Errorf("the history has a gap: %s", got)
+	}
+}
+
+// No leader has read the part to its end by the time that all its copies are lost.
+func TestARecoveryListsAPartThatWasNeverSealed(t *testing.T) {
+	if got := recoverPastADroppedSplit(t, "late-scans by=1h\n").run("get x"); got != "get x: ok old\n" {
+		t.Errorf("want the copy's value: %s", got)
 	}
 }
 
@@ -158,7 +214,7 @@ func recoverThePart(t *testing.T, p profile, history string) *script {
 	s.run(history + "\nplan-unwell dead-after=1h paused")
 	report := s.recoverWithout(func() {
 		for _, n := range s.nodes {
-			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.desc.Span.Start == "m" })
+			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.desc.Span.Start >= "m" })
 		}
 		s.run("wait 5s")
 	})
