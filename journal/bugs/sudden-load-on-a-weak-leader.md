@@ -20,6 +20,18 @@ A queue that stands serves the newest first, and refuses the rest after a second
 
 The second mends none, and in seed 7 it also convicts a second node. It was not kept. A mend needs a leader that hands over its busiest range by itself, without the planner.
 
+**The queue's order was part of it.** When [seals](recover-stops-at-a-dropped-split.md) added an entry to each new range, seed 1 was redrawn, and its slowest request went from 0.8 s to 1.5 s.
+Its leader was only a little short. But to serve the newest first starves the oldest at any excess, so those were refused although all could have had their turn.
+A queue that has refused nothing for 10 s now stays in order for 500 ms, in place of 150.
+
+| | 150 ms | 500 ms |
+|---|---|---|
+| Seeds of `TestLoad/growth` that fail, of 30 | 1 | 0 |
+| Seed 1: slowest request; p99 | 1,509 ms; 332 ms | 707 ms; 327 ms |
+| A model at 110% for 4 s: refused calls; longest wait of the others | 387; 140 ms | 0; under 500 ms |
+
+The price is waits of up to 500 ms as an overload begins. A lasting one is as before, which `TestALastingOverloadKeepsWaitsShort` holds. This bug's own test, with a weaker leader, still fails.
+
 **Balancing can prolong it.** In seed 22 the weak node lost four ranges by election before its weight fell, and the planner sent it four leaderships within 0.12 s, the hot one among them. Requests then waited for 0.8 s again.
 A node that is strained should be given no leader by one that is not. That is not done, and would not mend these seeds, whose slowest requests come first.
 

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 )
@@ -9,6 +10,11 @@ import (
 const (
 	// A queue stands once its oldest call has waited this long, unless it has made headway in as long a time.
 	standingWait = 3 * Horizon
+
+	// One that has refused nothing for overloadMemory stays in order for longer. To serve the newest first starves the
+	// oldest, so a load that is a little too high for a few seconds would fail calls that all could have had their turn.
+	firstStandingWait = MaxWait / 2
+	overloadMemory    = 10 * MaxWait
 
 	// A queue makes headway if it shrinks by one part in headwayShare, in a standingWait. It must shrink by
 	// as many calls too, since a short one does so by chance.
@@ -130,7 +136,7 @@ func (t *Turnstile[T]) Review() {
 	// A queue that fits within the limit is served in one round trip, and is old only because of a pause. Were it
 	// served newest first, callers who come back as soon as they are admitted would pass the others until those were refused.
 	oldest, _ := g.oldest()
-	g.newestFirst = oldest >= standingWait && g.queued > g.limit() && t.headwayAt != t.lookedAt || len(t.stale) > 0 && t.sheds()
+	g.newestFirst = oldest >= t.standsAfter() && g.queued > g.limit() && t.headwayAt != t.lookedAt || len(t.stale) > 0 && t.sheds()
 	if min(oldest, now.Sub(t.headwayAt)) >= MaxWait {
 		t.expiredAt = now
 	}
@@ -168,6 +174,13 @@ func (t *Turnstile[T]) Expire() (refused []T) {
 		t.stale = nil // A surge's array is large.
 	}
 	return refused
+}
+
+func (t *Turnstile[T]) standsAfter() time.Duration {
+	if t.expiredAt != 0 && t.gate.now.Sub(t.expiredAt) < overloadMemory {
+		return standingWait
+	}
+	return firstStandingWait
 }
 
 func (t *Turnstile[T]) sheds() bool { return t.expiredAt != 0 && t.gate.now.Sub(t.expiredAt) < MaxWait }

@@ -50,9 +50,9 @@ func TestAQueueIsServedInOrderUntilItStands(t *testing.T) {
 	}
 	wantCalls(t, release(g), "a")
 
-	g.Advance(at(standingWait))
-	g.Wait(0, "d", WriteCost, at(standingWait))
-	g.Wait(0, "e", WriteCost, at(standingWait))
+	g.Advance(at(firstStandingWait))
+	g.Wait(0, "d", WriteCost, at(firstStandingWait))
+	g.Wait(0, "e", WriteCost, at(firstStandingWait))
 	wantCalls(t, g.Expire())
 	wantCalls(t, release(g), "e")
 	g.Advance(at(MaxWait - 1))
@@ -60,6 +60,40 @@ func TestAQueueIsServedInOrderUntilItStands(t *testing.T) {
 	g.Advance(at(MaxWait))
 	wantCalls(t, g.Expire(), "b", "c")
 	wantCalls(t, g.Drain(), "d")
+}
+
+// overloadBy offers so many calls in each 10 ms, of which the node serves ten. It returns the waits of those, in order of their sending.
+func overloadBy(offered int, lasting time.Duration) (waits []time.Duration, refused int) {
+	g := NewTurnstile[time.Duration]()
+	g.SetGrant(Grant{Portion: 10 * WriteCost, Congested: true})
+	for now := time.Duration(0); now < lasting || g.Waiting() > 0; now += 10 * time.Millisecond {
+		g.Advance(at(now))
+		for i := 0; i < offered && now < lasting; i++ {
+			g.Wait(0, now, WriteCost, at(now))
+		}
+		refused += len(g.Expire())
+		for _, p := range g.Release() {
+			waits = append(waits, now-p.Call)
+			g.Answered(p.Ticket, false)
+		}
+	}
+	return waits, refused
+}
+
+func TestAShortAndMildOverloadRefusesNothing(t *testing.T) {
+	if waits, refused := overloadBy(11, 4*time.Second); refused > 0 || slices.Max(waits) > MaxWait/2 {
+		t.Errorf("%d calls are refused, and one waits for %v", refused, slices.Max(waits))
+	}
+}
+
+func TestALastingOverloadKeepsWaitsShort(t *testing.T) {
+	for _, offered := range []int{11, 15, 40} {
+		waits, _ := overloadBy(offered, time.Minute)
+		late := slices.Sorted(slices.Values(waits[len(waits)/4:]))
+		if p99 := late[len(late)*99/100]; p99 > 2*standingWait {
+			t.Errorf("at %d%% of what is served, p99 is %v", 10*offered, p99)
+		}
+	}
 }
 
 func TestAQueueThatRefusesCallsSendsNoStaleOne(t *testing.T) {
