@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 )
@@ -10,10 +11,10 @@ const (
 	// A queue stands once its oldest call has waited this long, unless it has made headway in as long a time.
 	standingWait = 3 * Horizon
 
-	// To serve the newest first starves the oldest, however slight the overload. So a queue that grows slowly stays in order for longer:
-	// until its wait is one part in mildShare of its own age, or mildWait. That is so at up to a third more calls than are served.
-	mildShare = 4
-	mildWait  = MaxWait / 2
+	// One that has refused nothing for overloadMemory stays in order for longer. To serve the newest first starves the
+	// oldest, so a load that is a little too high for a few seconds would fail calls that all could have had their turn.
+	firstStandingWait = MaxWait / 2
+	overloadMemory    = 10 * MaxWait
 
 	// A queue makes headway if it shrinks by one part in headwayShare, in a standingWait. It must shrink by
 	// as many calls too, since a short one does so by chance.
@@ -52,7 +53,6 @@ type Turnstile[T any] struct {
 	lookedAt    clock.Time // When the queue was last looked at for headway.
 	waitingThen int
 	headwayAt   clock.Time
-	beganAt     clock.Time // When a call last found none waiting.
 	expiredAt   clock.Time // When a call last became stale.
 }
 
@@ -110,9 +110,6 @@ func (t *Turnstile[T]) Wait(flow Flow, call T, cost Cost, now clock.Time) (queue
 	if t.Waiting() >= maxWaiting && !flow.urgent() {
 		return false
 	}
-	if t.Waiting() == 0 {
-		t.beganAt = now
-	}
 	t.gate.wait(flow, waiting[T]{call, cost, now})
 	return true
 }
@@ -139,8 +136,7 @@ func (t *Turnstile[T]) Review() {
 	// A queue that fits within the limit is served in one round trip, and is old only because of a pause. Were it
 	// served newest first, callers who come back as soon as they are admitted would pass the others until those were refused.
 	oldest, _ := g.oldest()
-	stands := min(max(now.Sub(t.beganAt)/mildShare, standingWait), mildWait)
-	g.newestFirst = oldest >= stands && g.queued > g.limit() && t.headwayAt != t.lookedAt || len(t.stale) > 0 && t.sheds()
+	g.newestFirst = oldest >= t.standsAfter() && g.queued > g.limit() && t.headwayAt != t.lookedAt || len(t.stale) > 0 && t.sheds()
 	if min(oldest, now.Sub(t.headwayAt)) >= MaxWait {
 		t.expiredAt = now
 	}
@@ -178,6 +174,13 @@ func (t *Turnstile[T]) Expire() (refused []T) {
 		t.stale = nil // A surge's array is large.
 	}
 	return refused
+}
+
+func (t *Turnstile[T]) standsAfter() time.Duration {
+	if t.expiredAt != 0 && t.gate.now.Sub(t.expiredAt) < overloadMemory {
+		return standingWait
+	}
+	return firstStandingWait
 }
 
 func (t *Turnstile[T]) sheds() bool { return t.expiredAt != 0 && t.gate.now.Sub(t.expiredAt) < MaxWait }

@@ -50,9 +50,9 @@ func TestAQueueIsServedInOrderUntilItStands(t *testing.T) {
 	}
 	wantCalls(t, release(g), "a")
 
-	g.Advance(at(standingWait))
-	g.Wait(0, "d", WriteCost, at(standingWait))
-	g.Wait(0, "e", WriteCost, at(standingWait))
+	g.Advance(at(firstStandingWait))
+	g.Wait(0, "d", WriteCost, at(firstStandingWait))
+	g.Wait(0, "e", WriteCost, at(firstStandingWait))
 	wantCalls(t, g.Expire())
 	wantCalls(t, release(g), "e")
 	g.Advance(at(MaxWait - 1))
