@@ -22,15 +22,18 @@ The second mends none, and in seed 7 it also convicts a second node. It was not 
 
 **The queue's order was part of it.** When [seals](recover-stops-at-a-dropped-split.md) added an entry to each new range, seed 1 was redrawn, and its slowest request went from 0.8 s to 1.5 s.
 Its leader was only a little short. But to serve the newest first starves the oldest at any excess, so those were refused although all could have had their turn.
-A queue that has refused nothing for 10 s now stays in order for 500 ms, in place of 150.
+A queue that has refused nothing for 10 s now stays in order for 400 ms, in place of 150.
 
-| | 150 ms | 500 ms |
-|---|---|---|
-| Seeds of `TestLoad/growth` that fail, of 30 | 1 | 0 |
-| Seed 1: slowest request; p99 | 1,509 ms; 332 ms | 707 ms; 327 ms |
-| A model at 110% for 4 s: refused calls; longest wait of the others | 387; 140 ms | 0; under 500 ms |
+| It stays in order for | Seed 1: slowest request; p99 | `TestAdmissionHoldsAtEverySeverity` | Seeds that fail, of 30 |
+|---|---|---|---|
+| 150 ms | 1,509 ms; 332 ms | Passes | 1 |
+| 300 ms | 972 ms; 292 ms | Passes | Not run |
+| **400 ms** | 726 ms; 309 ms | Passes | 0 |
+| 500 ms | 707 ms; 327 ms | Fails: at 1.6 times the capacity it sheds too late, and p99 is 839 ms | 0 |
+| A quarter of its own age, from 150 to 500 ms | 1,386 ms; 299 ms | Passes | Not run |
 
-The price is waits of up to 500 ms as an overload begins. A lasting one is as before, which `TestALastingOverloadKeepsWaitsShort` holds. This bug's own test, with a weaker leader, still fails.
+The first and fourth rows are from before the planner's rules changed. The last was meant to tell a mild overload from a steep one. Probably a node that stutters makes a young queue look steep.
+In a model at 110% for 4 s, 387 refusals became none. The price is waits of up to 400 ms as an overload begins. A lasting one is as before, which `TestALastingOverloadKeepsWaitsShort` holds. This bug's own test, with a weaker leader, still fails.
 
 **Balancing can prolong it.** In seed 22 the weak node lost four ranges by election before its weight fell, and the planner sent it four leaderships within 0.12 s, the hot one among them. Requests then waited for 0.8 s again.
 A node that is strained should be given no leader by one that is not. That is not done, and would not mend these seeds, whose slowest requests come first.

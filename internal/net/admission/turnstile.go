@@ -13,7 +13,7 @@ const (
 
 	// One that has refused nothing for overloadMemory stays in order for longer. To serve the newest first starves the
 	// oldest, so a load that is a little too high for a few seconds would fail calls that all could have had their turn.
-	firstStandingWait = MaxWait / 2
+	firstStandingWait = 8 * Horizon
 	overloadMemory    = 10 * MaxWait
 
 	// A queue makes headway if it shrinks by one part in headwayShare, in a standingWait. It must shrink by
