@@ -22,6 +22,9 @@ type Reading struct {
 // Lagging reports whether work that can wait should.
 func (r Reading) Lagging() bool { return r.Lag > memory/4 }
 
+// AmpleBusy is the most that a node is busy if it has room for another's leaders.
+const AmpleBusy = 0.5
+
 // A Gauge is told of each round, and makes Readings. Any goroutine may use it. All times must be from one clock.
 type Gauge struct {
 	mu      sync.Mutex

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/strain"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 	urgentDelay, mostUrgency = 500 * time.Millisecond, 32
 	surelyLate               = 1500 * time.Millisecond
 	// Peers have ample room if they have no queue at all. For a sick node it is enough that they are calm, and less busy than ampleBusy.
-	ampleBusy = 0.5
+	ampleBusy = strain.AmpleBusy
 
 	// A weight begins to rise once its node has been prompt for twice longLate, and takes riseTime from 0 to 1.
 	riseTime = 12 * time.Second

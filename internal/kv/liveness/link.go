@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/strain"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -53,8 +54,11 @@ func (t *Tracker) blames(p *Peer, state health.State) bool {
 		return false
 	}
 	// Links count by their ranges, so nodes that have just joined, and have nothing to do, do not set the standard.
-	// A peer that is merely late is left alone unless the others are calm. Near the limit, heirs with cold caches would be next.
+	// A peer that is merely late is left alone unless the others are calm, and this node has room. Near the limit, heirs with cold caches would be next.
 	all, dwarfed, stuck := 0, 0, p.link.Swamped() && p.link.Backlogged() || p.finding == health.Backlogged
+	if !stuck && t.Strain != nil && t.Strain().Busy > strain.AmpleBusy {
+		return false
+	}
 	for _, other := range t.links {
 		if other == p {
 			continue
