@@ -36,6 +36,7 @@ Release 0.4.0 was right under faults, and failed its main job on machines of 4 c
 | [A beat where peers are slow to answer](decisions/the-beat.md) | A node sent five times the floor's packets. But where CPU is plentiful, every way to send fewer costs write p99 |
 | [A cluster that is short of CPU sits still](decisions/sitting-still.md) | It was hurt most by its own reactions, and stopped the moves that would have relieved it |
 | [Feedback for small moves](decisions/haste.md) | A constant set the time until even |
+| [Collections](decisions/collections.md) | Every job queue for Redis needs them. The tree and the commands are built, and no port offers them yet |
 | [A refused connection ends support](decisions/a-refusal-ends-support.md) | A killed node's ranges were silent for 1.3 s, for a promise on which no read rests any more |
 
 ## The key decisions of 0.3.0

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/strain"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -238,6 +239,16 @@ func TestNearTheLimitOnlyAStuckNodeIsDeposed(t *testing.T) {
 		}
 		if (worst == health.Backlogged) != deposed || !deposed && worst != health.Prompt {
 			t.Errorf("with a queue that grows by %v, the finding is %v", growth, worst)
+		}
+	}
+}
+
+func TestABusyObserverBlamesNoPeerThatIsMerelyLate(t *testing.T) {
+	for busy, want := range map[float64]health.Finding{0.3: health.Slow, 0.7: health.Prompt} {
+		o := observe(queues(2*ms), queues(450*ms))
+		o.Strain = func() strain.Reading { return strain.Reading{Busy: busy} }
+		if got := o.run(4 * time.Second)[1]; got != want {
+			t.Errorf("an observer that is %v busy finds %v", busy, got)
 		}
 	}
 }
