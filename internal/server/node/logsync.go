@@ -68,5 +68,6 @@ func (l *loop) reap() {
 	l.ringing.Unlock()
 	if reaped != nil {
 		reaped()
+		l.reaps.Add(1)
 	}
 }
