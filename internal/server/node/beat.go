@@ -61,8 +61,6 @@ func (b *beat) after(began time.Duration) time.Duration {
 func (b *beat) choose(messages int64, span time.Duration) time.Duration {
 	length := min(time.Duration(b.trip.Load())/beatsPerTrip, longestBeat)
 	switch {
-	case onTrial.noBeat.Load():
-		return 0
 	case b.fixed != 0:
 		return max(b.fixed, 0)
 	case length < shortestBeat || time.Duration(messages)*length < messagesWorthABeat*span:

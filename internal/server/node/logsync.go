@@ -68,6 +68,5 @@ func (l *loop) reap() {
 	l.ringing.Unlock()
 	if reaped != nil {
 		reaped()
-		l.reaps.Add(1)
 	}
 }

@@ -32,7 +32,7 @@ type spares struct {
 
 // call wakes a spare, if one is due and free. It never blocks.
 func (s *spares) call() {
-	if !onTrial.noSpares.Load() && s.working.Load()+1 < s.room.Load() && s.claim(sinceStart()) {
+	if s.working.Load()+1 < s.room.Load() && s.claim(sinceStart()) {
 		select {
 		case s.wanted <- struct{}{}:
 		default:
