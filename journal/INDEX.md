@@ -205,6 +205,7 @@ Written by `go run ./tools/journal`.
 - [An independent check of the tests that changed with the mechanisms of 0.3.0](measurements/test-changes-with-loops-and-ledger.md)
 - [An independent review of the tests that changed with the beat, refusals and shelves](measurements/test-changes-with-the-beat.md)
 - [Changes to fault tests, checked](measurements/test-changes.md)
+- [Why writes are slow during the moves of `grow`](measurements/the-disk-of-grow.md)
 - [Valkey beside Drover, as durably as it can run](measurements/valkey.md)
 - [Where the slowest writes were](measurements/wake-ups.md)
 

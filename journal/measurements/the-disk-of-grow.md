@@ -1,0 +1,36 @@
+# Why writes are slow during the moves of `grow`
+
+On quiet VMs of 32 cores, write p99 is 5 to 6 ms before the join and 40 to 60 during the moves, while reads stay under 9. We had guessed at the disk that all ten nodes share, and never shown it.
+
+## The disk has a limit, which shows late
+Plain files were written at fixed rates beside one small sync in each 2 ms. Each figure is 5 s.
+
+| Offered, MB/s | 300 | 300 | 450 | 450 | 450 | 600 | 600 | 600 | 900 | 900 | 900 | 300 | 300 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Written | 301 | 301 | 447 | 448 | 448 | 458 | 427 | 511 | 887 | 722 | 453 | 298 | 298 |
+| The sync's p99, ms | 0.9 | 0.8 | 0.5 | 0.5 | 0.4 | 8.8 | 8.8 | 11.5 | 0.9 | 7.0 | 8.7 | 5.5 | 4.8 |
+
+So it takes bursts, sustains about 450 MB/s, and stays slow for some seconds after an excess. That looks like the host's cache of dirty pages, which is inferred.
+
+## `grow` passes that limit
+One run of `1a46668b` for each layout, on the same VM. Figures are MB/s for all nodes.
+
+| | Written in all | Flushed | Compacted or folded | Snapshots | Discarded | The worst second's write p99, ms |
+|---|---|---|---|---|---|---|
+| Pebble, before | 260 to 330 | 80 | 14 | 0 | 25 | 5 to 24 |
+| The first 20 s of moves | 375 to 500 | 70 | 10 | 70 to 175 | 20 | 16 to 31 |
+| The next 15 s | 405 to 540 | 80 | 14 | 100 to 136 | 30 | **47 to 106** |
+| Shelves, before | 330 to 430 | 98 | 95 | 0 | 140 | 6 to 178 |
+| During | 415 to 780 | 90 | 100 | 24 to 309 | 170 | 16 to 299 |
+
+The Raft logs are about 200 of that, for 150 of values. So the load leaves 150 MB/s, and 6 GB of moves in 40 s need all of it. Feedback sees nothing until the host's slack is used up.
+
+## Shelves write more here
+Three runs of each layout at `541e60df`, in turns, with `--short --before 30s`:
+
+| | CPU for a request, µs | Write p99 before, ms | During | Until even, s | Failed |
+|---|---|---|---|---|---|
+| Pebble | 35.9, 34.2, 36.1 | 6.0, 5.3, 6.5 | 54, 39, 62 | 57, 35, 38 | 0 |
+| Shelves | 30.1, 30.2, 29.8 | 63, 37, 84 | 401, 208, 167 | 96, 86, 86 | 57,547; 0; 0 |
+
+Shelves save a sixth of the CPU, and fold about a byte for each that is flushed. Pebble had rewritten next to nothing yet, so a longer run would narrow that gap. In the later run above, cheaper small moves had brought shelves to 97 ms and 40 s.
