@@ -211,8 +211,10 @@ Written by `go run ./tools/journal`.
 
 ## Open bugs
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
+- [A tray that is cut short is salvaged again and again](bugs/a-short-tray-is-salvaged-for-ever.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
+- [Deletes of long keys can wedge a full disk of shelves](bugs/deletes-wedge-a-full-disk-of-shelves.md)
 - [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)

@@ -32,7 +32,7 @@ Release 0.4.0 was right under faults, and failed its main job on machines of 4 c
 | [A check of cost](decisions/check-of-cost.md), in [a shorter gate](decisions/gate-of-14-minutes.md) | No test noticed that |
 | [Compactions are paced by their keys](decisions/compactions-by-keys.md) | They took a busy node's cores in bursts |
 | [The load generator](decisions/the-load-generator.md) | Its own collections were the worst seconds of a run |
-| [Shelves](decisions/shelves.md) | A replica's write cost 24.5 µs in Pebble, and a moved GB 13 s. The store that is to replace it is behind a switch |
+| [Shelves](decisions/shelves.md) | A replica's write cost 24.5 µs in Pebble, and a moved GB 13 s. The store that is to replace it is [in the node](decisions/shelves-in-a-node.md), behind a switch |
 | [A beat where peers are slow to answer](decisions/the-beat.md) | A node sent five times the floor's packets. But where CPU is plentiful, every way to send fewer costs write p99 |
 | [A cluster that is short of CPU sits still](decisions/sitting-still.md) | It was hurt most by its own reactions, and stopped the moves that would have relieved it |
 | [Feedback for small moves](decisions/haste.md) | A constant set the time until even |

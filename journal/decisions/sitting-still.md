@@ -52,6 +52,7 @@ Rules 1, 2 and 3 were not run apart on processes. These runs came before [the be
 |---|---|---|
 | Lateness alone need never depose | `TestNoSeverityIsWorseThanBothHealthyAndDead`. Beside idle peers, a node that was stopped for 95% held a write for 2.5 s, and a dead one for 1.2. With a fifth of its packets lost, writes waited 80 s in all, against 49 | It does while the others are calm |
 | Calm links show that the others have room | In the stuttering scene, nodes that were 70% busy often had queues under 8 ms. Two of eight draws deposed a node in its bad spell | The observer must also be under half busy |
+| A node whose queue moves is never stuck | Seed 252 of `TestTransactions`. The planner's node was 2 s behind, beside a peer at 23 ms, and kept the system range. A get took over 5 s | A queue of 1.5 s counts as stuck |
 | A third, or a half, of the work getting through could be the line | The same test: 2.0 and 1.5 s | An eighth, as before |
 | The fall should slow with the square or the cube of the peers' delay | On processes, a node was 3 s late beside peers at 45 ms, and lost 2% a second. In the simulator, busy peers at 8 ms passed for idle, and got all of a node's leaders at once: p99 was 1.3 s | An eighth a second, and more only for a long delay or for idle peers |
 | An accused node should lose all its weight at once | The same run of the simulator | It only skips the wait |

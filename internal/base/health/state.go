@@ -80,6 +80,11 @@ func (l *Link) LosingGround() bool {
 // Swamped reports the latter.
 func (l *Link) Swamped() bool { return l.standing() > 0 && l.queue > longQueue+l.standing()*7/8 }
 
+// Hopeless reports whether no client can be served through the peer: it is swamped and backlogged, or its queue is so long that a few trips pass any limit.
+func (l *Link) Hopeless() bool {
+	return l.Swamped() && l.Backlogged() || l.standing() > 0 && l.queue > 3*backlog/2
+}
+
 // Backlogged reports whether that has gone so far that the peer cannot be left to give up its leaderships by itself.
 func (l *Link) Backlogged() bool { return l.LosingGround() && l.queue > backlog/2 || l.beat.SlowClock }
 

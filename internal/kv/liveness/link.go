@@ -55,7 +55,7 @@ func (t *Tracker) blames(p *Peer, state health.State) bool {
 	}
 	// Links count by their ranges, so nodes that have just joined, and have nothing to do, do not set the standard.
 	// A peer that is merely late is left alone unless the others are calm, and this node has room. Near the limit, heirs with cold caches would be next.
-	all, dwarfed, stuck := 0, 0, p.link.Swamped() && p.link.Backlogged() || p.finding == health.Backlogged
+	all, dwarfed, stuck := 0, 0, p.link.Hopeless() || p.finding == health.Backlogged
 	if !stuck && t.Strain != nil && t.Strain().Busy > strain.AmpleBusy {
 		return false
 	}

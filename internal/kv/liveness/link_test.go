@@ -252,3 +252,17 @@ func TestABusyObserverBlamesNoPeerThatIsMerelyLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueOfSecondsDeposesEvenNearTheLimit(t *testing.T) {
+	o := observe(queues(25*ms), queues(25*ms))
+	o.Strain = func() strain.Reading { return strain.Reading{Busy: 0.9} }
+	o.run(2 * time.Second)
+	worst := health.Prompt
+	for range 100 {
+		o.fakes[1].queue += 25 * ms
+		worst = max(worst, o.run(100 * ms)[1])
+	}
+	if worst != health.Backlogged {
+		t.Errorf("with a queue that has slowly grown to 2.5 s, the finding is %v", worst)
+	}
+}
