@@ -233,7 +233,9 @@ func TestNearTheLimitOnlyAStuckNodeIsDeposed(t *testing.T) {
 		o.run(2 * time.Second)
 		worst := health.Prompt
 		for range 60 {
-			o.fakes[1].queue += growth
+			if deposed || o.fakes[1].queue < 1400*ms { // Any that goes on growing is stuck in the end.
+				o.fakes[1].queue += growth
+			}
 			o.fakes[1].deaf = deposed
 			worst = max(worst, o.run(100 * ms)[1])
 		}
