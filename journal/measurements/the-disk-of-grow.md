@@ -34,3 +34,13 @@ Three runs of each layout at `541e60df`, in turns, with `--short --before 30s`:
 | Shelves | 30.1, 30.2, 29.8 | 63, 37, 84 | 401, 208, 167 | 96, 86, 86 | 57,547; 0; 0 |
 
 Shelves save a sixth of the CPU, and fold about a byte for each that is flushed. Pebble had rewritten next to nothing yet, so a longer run would narrow that gap. In the later run above, cheaper small moves had brought shelves to 97 ms and 40 s.
+
+## Backing off sooner did not help
+A queue at the disk is judged by the median sync, which stays short while a few wait for 30 ms. Commit `6eb57d8a` also counted half of the mean by time. Three runs of each, in turns, on another such VM:
+
+| | Write p99 during, ms | Until even, s |
+|---|---|---|
+| By the median | 32, 53, 58 | 46, 35, 43 |
+| By the mean too | 46, 49, 43 | 46, 32, 45 |
+
+Once the host is behind, even the load alone keeps it so for seconds. It was not kept. What would help is fewer bytes, or a pace that never reaches the limit, which no signal within the VM gives.
