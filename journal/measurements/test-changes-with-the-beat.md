@@ -1,6 +1,6 @@
 # An independent review of the tests that changed with the beat, refusals and shelves
 
-Someone who made none of these changes read each test, checker and limit that was changed or deleted from `19bb477a` to `e8b8aea8`, and planted mistakes where in doubt.
+Someone who made none of these changes read each test, checker and limit that was changed or deleted from `19bb477a` to `a1ee4d85`, and planted mistakes where in doubt.
 Rows marked *read* had nothing planted, and were not run.
 
 ## One rule for weights, `cda0b302`
@@ -39,3 +39,6 @@ The old tests were run against [the new rule](../decisions/sitting-still.md). Mo
 | `020bcd88` | On shelves, a twin replaces the test of a stalled ingestion | *Read.* The same steps, and it demands more during the stall |
 | `fb27d0fd` | `scanOften` skips keys of the churn | *Read.* No older scenario records such a key |
 | `433fdd3c` | Counts of cost | *Read.* All are lower |
+| `07a9dd74` | `TestAQueueIsServedInOrderUntilItStands` stands at 400 ms, not 150 | Accepted, as the new rule. Other tests fail with 150 ms, with 900, and with 400 for a queue that has refused calls |
+| `49cfffb5` | A sweep of a leader's death is twice as wide, a recovery's damage reaches later parts, and a known bug loses its mark | *Read.* Each includes the old cases, with the same expectations |
+| `00bf01d7` | A queue that must not depose its node stops at 1.4 s, not 3 | Accepted, as the new rule. It still fails if every late node counts as stuck, and its new twin fails without the rule |
