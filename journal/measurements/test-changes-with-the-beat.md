@@ -1,6 +1,6 @@
 # An independent review of the tests that changed with the beat, refusals and shelves
 
-Someone who made none of these changes read each test, checker and limit that was changed or deleted from `19bb477a` to `a1ee4d85`, and planted mistakes where in doubt.
+Someone who made none of these changes read each test, checker and limit that was changed or deleted from `19bb477a` to `abf74c07`, and planted mistakes where in doubt.
 Rows marked *read* had nothing planted, and were not run.
 
 ## One rule for weights, `cda0b302`
@@ -31,14 +31,14 @@ The old tests were run against [the new rule](../decisions/sitting-still.md). Mo
 | `cda0b302` | Three unanswered windows are 199 ms late, not 0 | *Read.* The design. The case of one pause is the same |
 | `7487782f` | The simulator does not check leases of 0.4.0 in the third of seeds with refusals, at version 0.5 | Accepted. No node then reads by a timer. With the gate left out, its new script fails |
 | `7487782f` | `bench failover` allows 0.5 and 1.5 s, not 2 | *Read.* Stricter |
-| `9c9d526e` | A crowd is 30 clients, not 10 | Accepted. Ten are no longer quiet. It fails if all ask, and if none does |
-| `9c9d526e` | `TestDamageThatAGetFindsIsHealed` waits for the finding | *Read.* The scrub is off, and the reads' checks are the same |
-| `4a38b7fa`, `027a2948` | `HoldWrites` is gone, and two known bugs lose their marks | *Read.* The same steps and expectations |
+| `2fa538bc` | A crowd is 30 clients, not 10 | Accepted. Ten are no longer quiet. It fails if all ask, and if none does |
+| `2fa538bc` | `TestDamageThatAGetFindsIsHealed` waits for the finding | *Read.* The scrub is off, and the reads' checks are the same |
+| `fea66cd8`, `a8271838` | `HoldWrites` is gone, and two known bugs lose their marks | *Read.* The same steps and expectations |
 | `14385362`, `1d04911d` | The fuzz test and the tests of streams follow the loop | *Read.* The same assertions |
 | `5d900652`, `1a46668b` | Harnesses also damage the files of shelves, and the audit checks more | *Read.* No change on Pebble. **The runs on shelves skip the e2e cases of damage to the system's keys and to two manifests** |
-| `020bcd88` | On shelves, a twin replaces the test of a stalled ingestion | *Read.* The same steps, and it demands more during the stall |
+| `429db515` | On shelves, a twin replaces the test of a stalled ingestion | *Read.* The same steps, and it demands more during the stall |
 | `fb27d0fd` | `scanOften` skips keys of the churn | *Read.* No older scenario records such a key |
 | `433fdd3c` | Counts of cost | *Read.* All are lower |
-| `07a9dd74` | `TestAQueueIsServedInOrderUntilItStands` stands at 400 ms, not 150 | Accepted, as the new rule. Other tests fail with 150 ms, with 900, and with 400 for a queue that has refused calls |
-| `49cfffb5` | A sweep of a leader's death is twice as wide, a recovery's damage reaches later parts, and a known bug loses its mark | *Read.* Each includes the old cases, with the same expectations |
-| `00bf01d7` | A queue that must not depose its node stops at 1.4 s, not 3 | Accepted, as the new rule. It still fails if every late node counts as stuck, and its new twin fails without the rule |
+| `797eaa38` | `TestAQueueIsServedInOrderUntilItStands` stands at 400 ms, not 150 | Accepted, as the new rule. Other tests fail with 150 ms, with 900, and with 400 for a queue that has refused calls |
+| `74a461b6` | A sweep of a leader's death is twice as wide, a recovery's damage reaches later parts, and a known bug loses its mark | *Read.* Each includes the old cases, with the same expectations |
+| `60319c4d` | A queue that must not depose its node stops at 1.4 s, not 3 | Accepted, as the new rule. It still fails if every late node counts as stuck, and its new twin fails without the rule |

@@ -36,7 +36,7 @@ Three runs of each layout at `541e60df`, in turns, with `--short --before 30s`:
 Shelves save a sixth of the CPU, and fold about a byte for each that is flushed. Pebble had rewritten next to nothing yet, so a longer run would narrow that gap. In the later run above, cheaper small moves had brought shelves to 97 ms and 40 s.
 
 ## Backing off sooner did not help
-A queue at the disk is judged by the median sync, which stays short while a few wait for 30 ms. Commit `6eb57d8a` also counted half of the mean by time. Three runs of each, in turns, on another such VM:
+A queue at the disk is judged by the median sync, which stays short while a few wait for 30 ms. Commit `8ae8fd7c` also counted half of the mean by time. Three runs of each, in turns, on another such VM:
 
 | | Write p99 during, ms | Until even, s |
 |---|---|---|
