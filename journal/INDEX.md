@@ -184,6 +184,7 @@ Written by `go run ./tools/journal`.
 - [The long runs of 0.3.0](measurements/long-runs-of-0.3.0.md)
 - [Several loops, one sync and the steady path, beside release 0.2.0](measurements/loops-beside-0.2.0.md)
 - [Loops on real machines](measurements/loops-on-real-machines.md)
+- [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [Release 0.3.0 on one machine](measurements/one-machine-0.3.0.md)
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
 - [An independent attack on the proofs of limits](measurements/proofs-of-limits.md)
@@ -323,6 +324,7 @@ Written by `go run ./tools/journal`.
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bugs/damaged-node-is-called-empty.md)
 - [A range whose only copy is damaged is not listed, or is blamed on a recovery](bugs/damaged-only-copy-is-listed-wrongly.md)
+- [A few programs that poll `status` keep a large cluster's planner from its reports](bugs/polling-status-starves-the-planner.md)
 - [One bad byte in `trusted.json` made `status` say that confirmed writes may be lost](bugs/damaged-record-of-trust-raises-a-false-alarm.md)
 - [`DBSIZE` counts expired keys until their range is swept](bugs/dbsize-counts-expired-keys.md)
 - [`DBSIZE` of a small database gave a partial count when a node died](bugs/dbsize-counts-in-part.md)

@@ -37,14 +37,7 @@ func (c *Coordinator) gaps(now clock.Time) ranges.Spans {
 		}
 	}
 	c.forgetMergedRanges(now) // The range map may be ahead of the planner.
-	var held []ranges.Span
-	for ids := range c.RangeMap.IDs("") {
-		for _, id := range ids {
-			if r, known := c.planner.Report(id); known {
-				held = append(held, r.Desc.Span)
-			}
-		}
-	}
+	held := c.planner.Covered()
 	for _, split := range c.splits {
 		if now.Sub(split.at) < health.Limit {
 			held = append(held, split.span)

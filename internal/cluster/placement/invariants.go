@@ -132,7 +132,8 @@ func (l *copysetList) check(nodes []*node, all map[ranges.RangeID]*rangeInfo) er
 }
 
 func checkSummary(p *Planner) error {
-	unavailable, underReplicated, unhealed, crowded, gaps := p.unavailable, p.underReplicated, p.unhealed, p.crowded, p.gaps
+	unavailable, underReplicated, unhealed, crowded := p.unavailable, p.underReplicated, p.unhealed, p.crowded
+	rest := cover{p.cover.first, maps.Clone(p.cover.steps)}
 	unjudged, exposed := p.unjudged, p.exposed
 	for _, ri := range p.ranges {
 		if ri.unjudged {
@@ -149,12 +150,12 @@ func checkSummary(p *Planner) error {
 		}
 		crowded[ri.crowding]--
 		exposed[ri.exposure]--
-		gaps -= gap(ri.Desc)
+		rest.count(ri.Desc, -1)
 	}
 	crowded[0], exposed[0] = 0, 0 // These are only ever counted down, by ranges that are classified for the first time.
-	if unavailable != 0 || underReplicated != 0 || unhealed != 0 || unjudged != 0 || crowded != [len(crowded)]int{} || exposed != crowded || gaps != 0 {
-		return fmt.Errorf("the summary is off by %d unavailable, %d under-replicated, %d unhealed, %d unjudged, %v crowded, %v exposed and %#x in gaps",
-			unavailable, underReplicated, unhealed, unjudged, crowded, exposed, gaps)
+	if unavailable != 0 || underReplicated != 0 || unhealed != 0 || unjudged != 0 || crowded != [len(crowded)]int{} || exposed != crowded || rest.first != 0 || len(rest.steps) != 0 {
+		return fmt.Errorf("the summary is off by %d unavailable, %d under-replicated, %d unhealed, %d unjudged, %v crowded, %v exposed and %v in the cover",
+			unavailable, underReplicated, unhealed, unjudged, crowded, exposed, rest)
 	}
 	return nil
 }

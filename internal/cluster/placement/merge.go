@@ -49,7 +49,7 @@ func (m *Merges) Forget(id ranges.RangeID) {
 	recount(&p.unjudged, &ri.unjudged, false)
 	p.crowded[ri.crowding]--
 	p.exposed[ri.exposure]--
-	p.gaps -= gap(ri.Desc)
+	p.cover.count(ri.Desc, -1)
 	ri.Desc = &ranges.Descriptor{ID: id}
 	p.indexByNode(ri)
 	delete(p.ranges, id)

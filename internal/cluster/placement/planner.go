@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
@@ -26,7 +24,7 @@ const (
 //
 // Invariants, which CheckInvariants checks along with those of rangeInfo:
 //  1. nodes is sorted by ID, and holds the same nodes as byID.
-//  2. unavailable, underReplicated, unhealed, unjudged, crowded, exposed and gaps are the sums over all ranges.
+//  2. unavailable, underReplicated, unhealed, unjudged, crowded, exposed and cover are the sums over all ranges.
 type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
@@ -47,9 +45,7 @@ type Planner struct {
 	// their moves are done. exposed[n] counts those that would lose n voters with a zone as they are.
 	crowded, exposed [ranges.MaxCopies + 1]int
 
-	// gaps is the sum of the hashes of all starts, less that of all ends. They
-	// cancel when the spans tile the key space.
-	gaps        uint64
+	cover       cover
 	wasComplete bool // All ranges have been reported. Until then, totals are too partial to balance on.
 	paused      bool
 	Ration      Ration
@@ -203,7 +199,8 @@ func (p *Planner) learn(now clock.Time, ri *rangeInfo, r ranges.Route) {
 	was, led := ri.Route, ri.leader
 	ri.Route, _ = was.Merge(r)
 	if ri.Desc != was.Desc {
-		p.gaps += gap(ri.Desc) - gap(was.Desc)
+		p.cover.count(was.Desc, -1)
+		p.cover.count(ri.Desc, +1)
 		p.indexByNode(ri)
 		p.followMove(now, ri, was.Desc)
 	}
@@ -224,14 +221,6 @@ func (p *Planner) learn(now clock.Time, ri *rangeInfo, r ranges.Route) {
 	}
 }
 
-// gap returns d's part of Planner.gaps.
-func gap(d *ranges.Descriptor) uint64 {
-	if d == nil {
-		return 0
-	}
-	return xxhash.Sum64String(d.Span.Start) - xxhash.Sum64String(d.Span.End)
-}
-
 // userRanges returns how many ranges there are to share out.
 func (p *Planner) userRanges() float64 {
 	if p.system != nil {
@@ -239,9 +228,6 @@ func (p *Planner) userRanges() float64 {
 	}
 	return float64(len(p.ranges))
 }
-
-// Complete reports whether the known ranges cover every key, exactly once.
-func (p *Planner) Complete() bool { return p.gaps == 0 && p.userRanges() > 0 }
 
 // SetPaused stops or resumes all moves but those that make up for a lost replica. Moves that have begun finish, and
 // leaders still leave slow and draining nodes.
