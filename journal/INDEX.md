@@ -184,7 +184,6 @@ Written by `go run ./tools/journal`.
 - [The long runs of 0.3.0](measurements/long-runs-of-0.3.0.md)
 - [Several loops, one sync and the steady path, beside release 0.2.0](measurements/loops-beside-0.2.0.md)
 - [Loops on real machines](measurements/loops-on-real-machines.md)
-- [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [Release 0.3.0 on one machine](measurements/one-machine-0.3.0.md)
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
 - [An independent attack on the proofs of limits](measurements/proofs-of-limits.md)
@@ -209,6 +208,7 @@ Written by `go run ./tools/journal`.
 - [Why writes are slow during the moves of `grow`](measurements/the-disk-of-grow.md)
 - [Valkey beside Drover, as durably as it can run](measurements/valkey.md)
 - [Where the slowest writes were](measurements/wake-ups.md)
+- [Where the time goes at full size](measurements/where-the-time-goes.md)
 
 ## Open bugs
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
@@ -218,6 +218,7 @@ Written by `go run ./tools/journal`.
 - [Deletes of long keys can wedge a full disk of shelves](bugs/deletes-wedge-a-full-disk-of-shelves.md)
 - [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
+- [At full size, nodes of 4 cores are overloaded before the growth begins](bugs/full-overloads-its-old-nodes.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
 - [Large reads hold up the other clients of a Redis port](bugs/large-reads-hold-up-a-redis-port.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
@@ -324,7 +325,6 @@ Written by `go run ./tools/journal`.
 - [Asked through a node that is cut off, `drover ranges` listed ranges that serve as unavailable](bugs/cut-off-node-lists-sound-ranges.md)
 - [A drain called a node empty whose damaged files held the last copy of a range](bugs/damaged-node-is-called-empty.md)
 - [A range whose only copy is damaged is not listed, or is blamed on a recovery](bugs/damaged-only-copy-is-listed-wrongly.md)
-- [A few programs that poll `status` keep a large cluster's planner from its reports](bugs/polling-status-starves-the-planner.md)
 - [One bad byte in `trusted.json` made `status` say that confirmed writes may be lost](bugs/damaged-record-of-trust-raises-a-false-alarm.md)
 - [`DBSIZE` counts expired keys until their range is swept](bugs/dbsize-counts-expired-keys.md)
 - [`DBSIZE` of a small database gave a partial count when a node died](bugs/dbsize-counts-in-part.md)
@@ -603,6 +603,7 @@ Written by `go run ./tools/journal`.
 - [The plan of `recover` did not warn of a replica that an earlier recovery had set aside](bugs/plan-hides-the-age-of-a-fenced-copy.md)
 - [The plan of `recover` did not warn that kept files may be old](bugs/plan-hides-the-age-of-kept-files.md)
 - [The planner stayed uneven for good when one range was unlike the rest](bugs/planner-stays-uneven.md)
+- [A few programs that poll `status` keep a large cluster's planner from its reports](bugs/polling-status-starves-the-planner.md)
 - [A salvage that awaited its turn kept all dead values](bugs/postponed-salvage-frees-nothing.md)
 - [After one late vote, all of a range's transactions failed for as long as clients sent them](bugs/probes-keep-transactions-failing.md)
 - [Transactions that rename long values take a small node past its memory](bugs/programs-read-before-they-pay.md)

@@ -44,3 +44,17 @@ A queue at the disk is judged by the median sync, which stays short while a few 
 | By the mean too | 46, 49, 43 | 46, 32, 45 |
 
 Once the host is behind, even the load alone keeps it so for seconds. It was not kept. What would help is fewer bytes, or a pace that never reaches the limit, which no signal within the VM gives.
+
+## Beside 0.4.0, with the beat and haste
+`d3f6937f` and `abf74c07` ran `grow --short --hold 20s --before 20s` in turns, on a VM of 32 cores that ran nothing else. No request failed, and every run missed some of its own limits on latency.
+
+| | 0.4.0 | `abf74c07` | Medians' ratio | Target |
+|---|---|---|---|---|
+| Write p99 during, ms | 68.6, 59.4, 88.1 | 48.9, 62.5, 54.5 | 0.79 | 0.5 |
+| The median second's write p99 until even, ms | 35.8, 25.1, 27.6 | 10.2, 23.2, 10.3 | 0.37 | |
+| Write p99 before, ms | 30.8, 20.5, 64.3 | 248, 5.0, 6.1 | | |
+| Read p50 during, ms | 12.4, 9.5, 10.2 | 1.3, 1.2, 1.5 | 0.13 | 0.4 |
+| CPU for a request, µs | 61.5, 58.9, 59.6 | 35.5, 34.5, 34.9 | 0.59 | 0.35 |
+| Until even, s | 95, 85, 84 | 31, 40, 31 | | 40 |
+
+The CPU is what it was before the beat, which loopback does not use. A few bad seconds set the p99. That of 248 ms came before any move, while reads took 3.3 ms, which fits a stall of the disk.
