@@ -16,7 +16,7 @@ One machine cannot say, since a thread wakes there in microseconds. The smallest
 The last three compare a setting with `r`. Percentages of latency are the median cycle's.
 
 ## Method
-One run of `quarter` with the trial build `31679fc6`, `50cd12e8`, which is `3afb1b54` with the switches below. It had seed 502, `--memory 8GiB` and AMD EPYC machines, and the join came 240 s after the start.
+One run of `quarter` with a trial build, which is `3afb1b54` with the switches of `a83f58fb`. It had seed 502, `--memory 8GiB` and AMD EPYC machines, and the join came 240 s after the start.
 Nodes changed their setting every 4 s by the wall clock, in the tables' order, so all five met the same hosts. A cycle is the five slots.
 
 | Letter | A node |
