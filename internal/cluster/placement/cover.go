@@ -33,7 +33,8 @@ func (c *cover) step(key string, by int) {
 	if c.steps == nil {
 		c.steps = map[string]int{}
 	}
-	if c.steps[key] += by; c.steps[key] == 0 {
+	c.steps[key] += by
+	if c.steps[key] == 0 {
 		delete(c.steps, key)
 	}
 }
@@ -48,7 +49,8 @@ func (p *Planner) Covered() (held ranges.Spans) {
 		if depth == 0 {
 			from = key
 		}
-		if depth += p.cover.steps[key]; depth == 0 {
+		depth += p.cover.steps[key]
+		if depth == 0 {
 			held = append(held, ranges.Span{Start: from, End: key})
 		}
 	}
