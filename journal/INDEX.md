@@ -147,6 +147,7 @@ Written by `go run ./tools/journal`.
 - [Crowded ranges count against health, and zones' names are checked](decisions/zones-in-the-status.md)
 
 ## Measurements
+- [A quarter of `full`, with its data](measurements/a-quarter-of-full.md)
 - [The other runs, once nodes work in rounds](measurements/after-rounds.md)
 - [What atomicity costs](measurements/atomicity.md)
 - [The baseline](measurements/baseline.md)
