@@ -2,7 +2,6 @@ package tree
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -16,13 +15,9 @@ import (
 //	entry, at level 0  = key value
 //	entry, above it    = separator n count revision
 //
-// Both marks were drawn at random, so no data from before this format holds them.
-// The tag begins with 0, so that pages sort directly behind their head.
+// Package wire has the two marks, since other layers must know a head and a page too.
 const (
-	magic = "\xf9\x08\x0d\x6d\x90\x6e\x37\x96\x64\x44\x8a\x3b\x54\x6b\xd7\x39"
-	tag   = "\x00\x7b\x80\xcc\x4b\x24\x7a\x3a\x7b\x7a\x1e\x83\x35\xd4\x68\x82\xdc"
-
-	suffixBytes = len(tag) + 8 + 8
+	magic, suffixBytes = wire.HeadMark, wire.PageSuffixBytes
 
 	// MaxNameBytes bounds the key of a head, so that those of its pages are valid.
 	MaxNameBytes = wire.MaxKeyBytes - suffixBytes
@@ -53,9 +48,6 @@ type Head struct {
 	note     []byte
 }
 
-// IsHead reports whether a value claims to be a head.
-func IsHead(value []byte) bool { return bytes.HasPrefix(value, []byte(magic)) }
-
 // ParseHead reads a head without its root. Its error is ErrNoTree or ErrDamaged.
 func ParseHead(value []byte) (Head, error) {
 	h, _, err := cutHead(value)
@@ -63,7 +55,7 @@ func ParseHead(value []byte) (Head, error) {
 }
 
 func cutHead(value []byte) (Head, *codec.Reader, error) {
-	if !IsHead(value) {
+	if !wire.IsHead(value) {
 		return Head{}, nil, ErrNoTree
 	}
 	r := codec.NewReader(value[len(magic):])
@@ -79,18 +71,12 @@ func appendHead(b []byte, h Head) []byte {
 	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, h.lastPage), h.revision), h.note)
 }
 
-func pageKey(name []byte, id ID, number uint64) []byte {
-	key := append(append(make([]byte, 0, len(name)+suffixBytes), name...), tag...)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, uint64(id)), number)
-}
+func pageKey(name []byte, id ID, number uint64) []byte { return wire.PageKey(name, uint64(id), number) }
 
 // OwnerOf returns the tree that a key belongs to, if it has the shape of a page's.
 func OwnerOf(key []byte) (name []byte, id ID, isPage bool) {
-	n := len(key) - suffixBytes
-	if n < 0 || string(key[n:n+len(tag)]) != tag {
-		return nil, 0, false
-	}
-	return key[:n:n], ID(binary.BigEndian.Uint64(key[n+len(tag):])), true
+	name, n, isPage := wire.OwnerOf(key)
+	return name, ID(n), isPage
 }
 
 func appendPage(b []byte, p *page) []byte {

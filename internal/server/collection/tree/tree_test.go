@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/base/wire"
 	. "github.com/drover-kv/drover/internal/server/collection/tree"
 	"github.com/drover-kv/drover/internal/server/collection/tree/treetest"
 )
@@ -305,7 +306,7 @@ func TestAReplacedTreeLeavesOnlyPagesOfAnotherID(t *testing.T) {
 	}
 	for key, value := range s.Values {
 		owner, id, isPage := OwnerOf([]byte(key))
-		if isPage == (key == "k") || isPage == IsHead(value) || isPage && (!bytes.Equal(owner, name) || key >= "k\x01") {
+		if isPage == (key == "k") || isPage == wire.IsHead(value) || isPage && (!bytes.Equal(owner, name) || key >= "k\x01") {
 			t.Errorf("%q is taken for a page of %q: %v", key, owner, isPage)
 		} else if isPage && id != head.ID {
 			delete(s.Values, key)
