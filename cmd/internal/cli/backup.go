@@ -57,28 +57,35 @@ its share, the backup starts again. It is paced like moves: see move-rate in "dr
 func restoreCommand() *cobra.Command {
 	var checkOnly, dismiss bool
 	var fromRedis fromredis.Copy
+	var prefix job.Prefix
 	cmd := &cobra.Command{
 		Use:   "restore --from URL",
-		Short: "Load a backup, or the strings of a running Redis, into an empty cluster",
+		Short: "Load a backup or a running Redis into an empty cluster, or a prefix into any",
 		Long: `Load a backup into an empty cluster, of any size.
 
 An incomplete or damaged backup is refused before anything is written. If the restore
 is interrupted, the same command resumes it. Clients are refused until it has finished.
 
+With --prefix it loads only the keys that begin so, into a cluster that goes on serving.
+It changes no key that exists. To undo a mistake, restore --into another prefix, and compare.
+
 From redis://HOST:PORT, this command itself copies the strings and their times to live.
 Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
 
 ` + backupPlaces,
-		Example: "  drover restore --from s3://my-bucket/drover/2027-01-05\n  drover restore --from file:///mnt/backups/2027-01-05 --check\n  drover restore --from redis://cache.example.com:6379",
+		Example: "  drover restore --from s3://my-bucket/drover/2027-01-05\n  drover restore --from file:///mnt/backups/2027-01-05 --check\n  drover restore --from file:///mnt/backups/2027-01-05 --prefix stock/ --into undo/\n  drover restore --from redis://cache.example.com:6379",
 	}
 	t := TargetFlags(cmd)
 	jobCommand(cmd, t, "from", func(ctx context.Context, cfg job.Config) (any, string, error) {
-		if checkOnly {
+		if prefix.From != "" {
+			prefix.Into, prefix.Add = cmp.Or(prefix.Into, prefix.From), fromRedis.Add
+			return restorePrefix(ctx, cfg, prefix)
+		} else if checkOnly {
 			m, err := job.Check(ctx, cfg)
 			if err != nil {
 				return nil, "", err
 			}
-			return m.Summary, caveat(m) + fmt.Sprintf("The backup of %s is sound. Checked %s", m.Began.Format(time.RFC3339), contents(m)), nil
+			return m.Summary, caveat(m.Summary) + fmt.Sprintf("The backup of %s is sound. Checked %s", m.Began.Format(time.RFC3339), contents(m)), nil
 		}
 		r, err := job.Restore(ctx, cfg)
 		if err != nil {
@@ -91,20 +98,27 @@ Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
 		if r.Skipped > 0 {
 			outcome = fmt.Sprintf("Resumed after %d of %d parts. %s", r.Skipped, len(r.Parts), outcome)
 		}
-		return r.Outcome(), caveat(r.Manifest) + outcome, nil
+		return r.Outcome(), caveat(r.Summary) + outcome, nil
 	})
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read and check the backup; any cluster can do that")
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "give up an unfinished restore, and let clients use the keys that it has loaded")
 	// These two gain an import that would otherwise be refused. They are off because the cluster is then no exact copy of the source.
 	// Turn them on to join several sources, or once the keys that are left out are known to be needless. See journal/decisions/buckets-and-imports.md.
-	cmd.Flags().BoolVar(&fromRedis.Add, "add", false, "from Redis: allow a cluster that has keys, and copy those that it lacks")
+	cmd.Flags().BoolVar(&fromRedis.Add, "add", false, "from Redis, or with --prefix: allow a target that has keys, and copy those that it lacks")
 	cmd.Flags().BoolVar(&fromRedis.SkipUnsupported, "skip-unsupported", false, "from Redis: leave out keys of other types, and those that are too large")
+	cmd.Flags().StringVar((*string)(&prefix.From), "prefix", "", "restore only the keys that begin with `PREFIX`, while the cluster serves")
+	cmd.Flags().StringVar((*string)(&prefix.Into), "into", "", "give those keys this `PREFIX` in place of their own")
+	cmd.MarkFlagsMutuallyExclusive("prefix", "check")
+	cmd.MarkFlagsMutuallyExclusive("prefix", "dismiss")
 	cmd.Flag("from").Usage += "; or redis://HOST:PORT"
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "from")
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "check")
 	cmd.MarkFlagsMutuallyExclusive("dismiss", "json")
 	load := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := checkPrefixFlags(cmd); err != nil {
+			return UsageError(cmd, err)
+		}
 		switch url := cmd.Flag("from").Value.String(); {
 		case dismiss:
 			return dismissRestore(cmd.Context(), t)
@@ -112,8 +126,8 @@ Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
 			return UsageError(cmd, errors.New("--check is only for a backup"))
 		case fromredis.IsURL(url):
 			return copyFromRedis(cmd.Context(), t, url, cmd.Flag("json").Value.String() == "true", fromRedis)
-		case fromRedis.Add || fromRedis.SkipUnsupported:
-			return UsageError(cmd, errors.New("--add and --skip-unsupported are only for --from redis://HOST:PORT"))
+		case fromRedis.Add && prefix.From == "" || fromRedis.SkipUnsupported:
+			return UsageError(cmd, errors.New("--add and --skip-unsupported are only for --from redis://HOST:PORT, and --add also for --prefix"))
 		}
 		return load(cmd, args)
 	}
@@ -138,7 +152,7 @@ func dismissRestore(ctx context.Context, t *Target) error {
 }
 
 // caveat returns a line about a backup that is not one instant.
-func caveat(m *archive.Manifest) string {
+func caveat(m archive.Summary) string {
 	if m.Instant.IsZero() {
 		return "This backup is not one instant: each key was read at a moment of its own.\n"
 	}

@@ -26,6 +26,7 @@ type restore struct {
 	manifest *archive.Manifest
 	record   worker.Restore  // What the system range is known to hold.
 	recovery ranges.Recovery // The cluster's latest, when the record was read.
+	ofPrefix bool            // It is the job of RestorePrefix, which has none of those steps.
 }
 
 // look reads the record, and searches the cluster for a key.
@@ -168,6 +169,9 @@ func Dismiss(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer stop()
+	if err := j.dismissPrefix(ctx); err != nil {
+		return err
+	}
 	r := &restore{job: j}
 	for {
 		if _, err := r.look(ctx); err != nil {
@@ -210,7 +214,11 @@ func awaitPermits(ctx context.Context) bool {
 }
 
 func (r *restore) swap(ctx context.Context, record worker.Restore) error {
-	_, err := call(ctx, r.job, worker.SwapRestore, worker.RestoreChange{Old: r.record, New: record})
+	method := worker.SwapRestore
+	if r.ofPrefix {
+		method = worker.SwapPrefix
+	}
+	_, err := call(ctx, r.job, method, worker.RestoreChange{Old: r.record, New: record})
 	if err == nil {
 		r.record = record
 	}

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -37,6 +36,7 @@ const (
 type loader struct {
 	db     *router.Router
 	run    uint64
+	only   *Selection
 	permit clock.Time // Until when writes may enter a log. See PermitTime.
 	gated  bool       // The permit is for a restore that has closed the ranges.
 
@@ -45,30 +45,51 @@ type loader struct {
 	agreed  func(own clock.Time) clock.Time
 	expired int64 // Keys left out.
 
+	written, kept int64 // Of a Selection.
+
 	batch []*put
 	bytes int
 }
 
 func newLoader(req PartRequest, agreed func(own clock.Time) clock.Time) *loader {
-	return &loader{run: req.Run, age: req.Age, asked: agreed(req.AgedAt()), agreed: agreed}
+	return &loader{run: req.Run, only: req.Selection, age: req.Age, asked: agreed(req.AgedAt()), agreed: agreed}
 }
 
 // A put is one write of a batch. It implements router.Receiver.
 type put struct {
-	req  wire.Request
-	ttl  time.Duration // As in archive.Record.
-	err  error
-	done *sync.WaitGroup
+	req    wire.Request
+	ttl    time.Duration // As in archive.Record.
+	ticket []byte        // A key that must exist, and is deleted along with the put.
+	hidden bool          // It counts neither as written nor as kept.
+
+	stored bool
+	err    error
+	done   *sync.WaitGroup
+}
+
+func (p *put) request() *wire.Request {
+	if p.ticket == nil {
+		return &p.req
+	}
+	trade := wire.Transaction{
+		Conditions: []wire.Condition{{Test: wire.Present, Key: p.ticket}},
+		Steps:      []wire.Step{wire.StepOf(&p.req), {Op: wire.Delete, Key: p.ticket}},
+	}
+	return new(trade.Request())
 }
 
 func (p *put) Receive(resp wire.Response, err error) {
 	_, p.err = settled(resp, err)
+	p.stored = resp.Code == wire.OK && (p.ticket == nil || wire.FindOutcome(resp.Value, 0).Code == wire.OK)
 	p.done.Done()
 }
 
 func (l *loader) add(ctx context.Context, r archive.Record) error {
-	req := wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value)}
-	l.batch = append(l.batch, &put{req: req, ttl: r.TTL})
+	p := l.only.putOf(r)
+	if p == nil {
+		return nil
+	}
+	l.batch = append(l.batch, p)
 	l.bytes += len(r.Key) + len(r.Value)
 	if len(l.batch) < batchKeys && l.bytes < batchBytes {
 		return nil
@@ -102,7 +123,7 @@ func (l *loader) renewPermit(ctx context.Context) error {
 	if l.permit.Sub(asked) > PermitTime*2/3 {
 		return nil
 	}
-	restore, _, err := readRestore(ctx, l.db)
+	restore, _, err := readRestore(ctx, l.db, l.only.recordKey())
 	if err != nil {
 		return err
 	}
@@ -135,13 +156,19 @@ func (l *loader) send() (err error) {
 		if l.gated {
 			p.req.Options.Flags |= wire.ForRestore
 		}
-		l.db.SubmitUntil(&p.req, l.permit, p)
+		l.db.SubmitUntil(p.request(), l.permit, p)
 	}
 	done.Wait()
 	failed := l.batch[:0]
 	for _, p := range l.batch {
-		if p.err != nil {
+		switch {
+		case p.err != nil:
 			failed, err = append(failed, p), p.err
+		case p.hidden:
+		case p.stored:
+			l.written++
+		default:
+			l.kept++
 		}
 	}
 	l.batch = failed

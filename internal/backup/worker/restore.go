@@ -42,6 +42,11 @@ type Restore struct {
 	Gate wire.Gate `json:"gate,omitempty"`
 	// Unproven says that the cluster has yet to be found empty behind the closed gate. Any keys are its clients'.
 	Unproven bool `json:"unproven,omitempty"`
+
+	// Selection is set if only a prefix is restored. Such a record is kept under api.PrefixRestoreKey, and has no gate.
+	Selection *Selection `json:"selection,omitempty"`
+	// Unpaged is the Loaded with which its second pass begins.
+	Unpaged []byte `json:"unpaged,omitempty"`
 }
 
 // Opening reports whether clients are being let in again. Nothing may be loaded any more.
@@ -74,8 +79,8 @@ func (r Restore) encode() []byte {
 }
 
 // readRestore also returns the record as it is stored, which is nil if the system range lacks the key.
-func readRestore(ctx context.Context, db *router.Router) (r Restore, stored []byte, err error) {
-	resp, err := onSystemRange(ctx, db, api.RestoreKey, wire.Request{Op: wire.Get})
+func readRestore(ctx context.Context, db *router.Router, key string) (r Restore, stored []byte, err error) {
+	resp, err := onSystemRange(ctx, db, key, wire.Request{Op: wire.Get})
 	if err == nil && len(resp.Value) > 0 {
 		err = json.Unmarshal(resp.Value, &r)
 	}
@@ -116,11 +121,9 @@ type Vacancy struct {
 	Recovery ranges.Recovery // The latest.
 }
 
-// checkVacancy looks for a key and for an unfinished restore.
-func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err error) {
-	db := w.cfg.Node.NewRouter()
-	defer db.Close()
-	v.Restore, _, err = readRestore(ctx, db)
+// readVacancy looks for no key.
+func readVacancy(ctx context.Context, db *router.Router, recordKey string) (v Vacancy, err error) {
+	v.Restore, _, err = readRestore(ctx, db, recordKey)
 	if err != nil {
 		return v, err
 	}
@@ -129,6 +132,14 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 		return v, err
 	}
 	v.Recovery = list.Bar.Recovery
+	return v, nil
+}
+
+// checkVacancy looks for a key and for an unfinished restore.
+func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err error) {
+	db := w.cfg.Node.NewRouter()
+	defer db.Close()
+	v, err = readVacancy(ctx, db, api.RestoreKey)
 	req := wire.Request{Op: wire.Scan, Limit: 1, Options: wire.Options{Flags: wire.ForRestore}}
 	for err == nil {
 		var page wire.Response
@@ -147,7 +158,8 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 // A RestoreChange replaces the record of a restore.
 type RestoreChange struct{ Old, New Restore }
 
-var errTakenOver = api.Errorf(api.Refused, "another `drover restore` has taken over, or is under way; run only one at a time")
+// ErrTakenOver stops a run whose record another has changed.
+var ErrTakenOver = api.Errorf(api.Refused, "another `drover restore` has taken over, or is under way; run only one at a time")
 
 var errNoGate = api.Errorf(api.Refused, "this `drover restore` would not keep clients out meanwhile; run that of version %v or later", version.OldestClient)
 
@@ -169,35 +181,39 @@ func (r Restore) whyChanged() error {
 	case r.Backup == "" || r.Opening():
 		return ErrEnded
 	}
-	return errTakenOver
+	return ErrTakenOver
 }
 
 // swapRestore makes the change if the record is still the old one, and no recovery has followed the new one's. It succeeds if the record already is the new one.
 func (w *Worker) swapRestore(ctx context.Context, change RestoreChange) (rpc.None, error) {
+	return rpc.None{}, w.swapRecord(ctx, api.RestoreKey, change)
+}
+
+func (w *Worker) swapRecord(ctx context.Context, key string, change RestoreChange) error {
 	db := w.cfg.Node.NewRouter()
 	defer db.Close()
 	for {
-		current, stored, err := readRestore(ctx, db)
+		current, stored, err := readRestore(ctx, db, key)
 		req := wire.Request{Op: wire.CompareAndSet, Expected: stored, Value: change.New.encode()}
 		switch {
 		case err != nil || current.Equal(change.New):
-			return rpc.None{}, err
+			return err
 		case !current.Equal(change.Old):
-			return rpc.None{}, current.whyChanged()
+			return current.whyChanged()
 		case stored == nil:
 			req.Op = wire.PutIfAbsent
 		}
 		switch list, err := readMembers(ctx, db); {
 		case err != nil || list.Bar.Recovery != change.New.Recovery:
-			return rpc.None{}, cmp.Or[error](err, ErrRecovered)
-		case change.New.Backup != "" && change.New.Gate == 0:
-			return rpc.None{}, errNoGate
+			return cmp.Or[error](err, ErrRecovered)
+		case change.New.Backup != "" && change.New.Gate == 0 && key == api.RestoreKey:
+			return errNoGate
 		}
-		if resp, err := onSystemRange(ctx, db, api.RestoreKey, req); err != nil || resp.Code == wire.OK {
-			return rpc.None{}, err
+		if resp, err := onSystemRange(ctx, db, key, req); err != nil || resp.Code == wire.OK {
+			return err
 		}
 		if !clock.Sleep(ctx, retryPause) {
-			return rpc.None{}, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }
@@ -212,6 +228,8 @@ type PartRequest struct {
 	// Age held when the boot clock of Machine showed Since. A command of 0.3.0 sends neither.
 	Machine clock.Machine `json:",omitempty"`
 	Since   clock.Time    `json:",omitempty"`
+
+	Selection *Selection `json:",omitempty"` // That of the Restore.
 }
 
 // AgedAt returns a time on this machine's clock at which Age held.
@@ -225,13 +243,24 @@ func (r PartRequest) AgedAt() clock.Time {
 // A PartResult answers a PartRequest.
 type PartResult struct {
 	Expired int64 `json:",omitempty"` // Keys that LoadPart has left out, since their deadlines had passed.
+
+	// The rest is only of a Selection. A collection counts as one key.
+	Keys  int64 `json:",omitempty"` // That CheckPart has found, or LoadPart has written.
+	Kept  int64 `json:",omitempty"` // That LoadPart has found in the cluster.
+	Paged bool  `json:",omitempty"` // CheckPart has found work for the second pass.
+}
+
+// Add adds the counts of another part.
+func (r *PartResult) Add(more PartResult) {
+	r.Expired, r.Keys, r.Kept = r.Expired+more.Expired, r.Keys+more.Keys, r.Kept+more.Kept
 }
 
 // checkPart reads a whole part, and fails if anything is wrong with it.
-func (w *Worker) checkPart(ctx context.Context, req PartRequest) (PartResult, error) {
-	return PartResult{}, w.withPart(ctx, req, func(content []byte) error {
-		return req.Part.Read(content, func(archive.Record) error { return nil })
+func (w *Worker) checkPart(ctx context.Context, req PartRequest) (found PartResult, err error) {
+	err = w.withPart(ctx, req, func(content []byte) error {
+		return req.Part.Read(content, func(r archive.Record) error { return req.Selection.survey(r, &found) })
 	})
+	return found, err
 }
 
 // loadPart puts the keys of a part into the cluster, but for those that have expired.
@@ -245,7 +274,7 @@ func (w *Worker) loadPart(ctx context.Context, req PartRequest) (PartResult, err
 		}
 		return l.flush(ctx)
 	})
-	return PartResult{Expired: l.expired}, err
+	return PartResult{Expired: l.expired, Keys: l.written, Kept: l.kept}, err
 }
 
 func (w *Worker) withPart(ctx context.Context, req PartRequest, use func(content []byte) error) error {

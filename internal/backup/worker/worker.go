@@ -44,6 +44,9 @@ const (
 	SwapRestore  rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
 	SetGate      rpc.Method[wire.Gate, rpc.None]     = "backup/set-gate"
 
+	CheckPrefix rpc.Method[api.Key, PrefixVacancy]  = "backup/check-prefix"
+	SwapPrefix  rpc.Method[RestoreChange, rpc.None] = "backup/swap-prefix"
+
 	Hold           rpc.Method[HoldRequest, rpc.None]     = "backup/hold"
 	EndHold        rpc.Method[InstantID, instant.Report] = "backup/end-hold"
 	KeepShare      rpc.Method[InstantID, rpc.None]       = "backup/keep-share"
@@ -112,6 +115,8 @@ func New(cfg Config) *Worker {
 	handle(w, CheckVacancy, w.checkVacancy)
 	handle(w, SwapRestore, w.swapRestore)
 	handle(w, SetGate, w.setGate)
+	handle(w, CheckPrefix, w.checkPrefix)
+	handle(w, SwapPrefix, w.swapPrefix)
 	handle(w, Hold, w.hold)
 	handle(w, EndHold, w.endHold)
 	handle(w, KeepShare, w.keepShare)

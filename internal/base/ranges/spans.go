@@ -71,3 +71,13 @@ func (set Spans) Contains(key string) bool {
 func (set Spans) search(key string) int {
 	return sort.Search(len(set), func(i int) bool { return set[i].reaches(key) })
 }
+
+// Prefixed returns the keys that begin with prefix.
+func Prefixed(prefix string) Span {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] < 0xff {
+			return Span{Start: prefix, End: prefix[:i] + string([]byte{prefix[i] + 1})}
+		}
+	}
+	return Span{Start: prefix}
+}

@@ -71,6 +71,9 @@ type Status struct {
 // RestoreKey is where the system range keeps the record of the latest restore, as JSON. It is missing before the first.
 const RestoreKey = "restore"
 
+// PrefixRestoreKey is RestoreKey for the restore of a prefix.
+const PrefixRestoreKey = "restore-prefix"
+
 // A RestoreRecord is the part of that record which others than the restore know of. Package worker has the rest.
 type RestoreRecord struct {
 	Backup    string `json:"backup"` // Empty unless the restore is unfinished.

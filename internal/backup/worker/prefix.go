@@ -1,0 +1,140 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/server/collection/tree"
+)
+
+// A Selection is the keys of a backup that go into a cluster that serves. Each is written only if it is absent.
+//
+// A collection appears whole or not at all. It gets a new ID, so that it shares no page with a live one. A first pass writes
+// its pages and a ticket. A second trades the ticket for the head, which thus appears once however often a part is loaded.
+// TestAPrefixIsRestoredBesideCollections checks that.
+type Selection struct {
+	Prefix api.Key   `json:"prefix"`
+	Into   api.Key   `json:"into"` // Takes the place of Prefix.
+	Copy   tree.Copy `json:"copy"`
+	Heads  bool      `json:"heads,omitempty"` // This is the second pass.
+}
+
+func (s *Selection) String() string {
+	if s.Into == s.Prefix {
+		return fmt.Sprintf("--prefix %q", s.Prefix)
+	}
+	return fmt.Sprintf("--prefix %q --into %q", s.Prefix, s.Into)
+}
+
+// recordKey returns where the system range has the record of the restore. A nil Selection is a whole backup.
+func (s *Selection) recordKey() string {
+	if s == nil {
+		return api.RestoreKey
+	}
+	return api.PrefixRestoreKey
+}
+
+// place returns the key that one of the backup gets, or nil if it is not selected. A page goes with its head.
+func (s *Selection) place(key []byte) (placed []byte, isPage bool) {
+	name, _, isPage := wire.OwnerOf(key)
+	if !isPage {
+		name = key
+	}
+	if !bytes.HasPrefix(name, []byte(s.Prefix)) || wire.IsMessage(key) {
+		return nil, false
+	}
+	return append([]byte(s.Into), key[len(s.Prefix):]...), isPage
+}
+
+// survey adds a record to the result of a check.
+func (s *Selection) survey(r archive.Record, found *PartResult) error {
+	if s == nil {
+		return nil
+	}
+	key, isPage := s.place(r.Key)
+	if key == nil || isPage {
+		return nil
+	}
+	found.Keys++
+	longest := wire.MaxKeyBytes
+	if wire.IsHead(r.Value) {
+		_, ticket := s.Copy.Head(key, r.Value)
+		longest, found.Paged = tree.MaxNameBytes, found.Paged || ticket != nil
+	}
+	if len(key) > longest {
+		return api.Errorf(api.Invalid, "the key %.40q would have %d bytes, which is over its limit of %d: give a shorter --into", r.Key, len(key), longest)
+	}
+	return nil
+}
+
+// putOf returns what this pass writes for a record, or nil.
+func (s *Selection) putOf(r archive.Record) *put {
+	if s == nil {
+		return &put{req: wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value)}, ttl: r.TTL, hidden: true}
+	}
+	key, isPage := s.place(r.Key)
+	if key == nil || s.Heads && isPage {
+		return nil
+	} else if isPage {
+		return &put{req: wire.Request{Op: wire.PutIfAbsent, Key: s.Copy.Page(key), Value: bytes.Clone(r.Value)}, hidden: true}
+	}
+	head, ticket := s.Copy.Head(key, r.Value)
+	switch {
+	case ticket != nil && s.Heads:
+		return &put{req: wire.Request{Op: wire.PutIfAbsent, Key: key, Value: head}, ttl: r.TTL, ticket: ticket}
+	case ticket != nil:
+		return &put{req: wire.Request{Op: wire.PutIfAbsent, Key: ticket}, hidden: true}
+	case s.Heads:
+		return nil
+	case wire.IsHead(r.Value): // A client may have grown and deleted the one of an earlier try, whose pages are then still there.
+		head, _ = tree.Copy(rand.Uint64()).Head(key, r.Value)
+	}
+	return &put{req: wire.Request{Op: wire.PutIfAbsent, Key: key, Value: head}, ttl: r.TTL}
+}
+
+// A PrefixVacancy says whether a cluster can take a Selection.
+type PrefixVacancy struct {
+	Vacancy         // Of the prefix.
+	Whole   Restore // The record of the latest restore of a whole backup.
+}
+
+// checkPrefix is checkVacancy for the keys that begin with into, if that is not empty. Pages that have lost their heads do not count.
+func (w *Worker) checkPrefix(ctx context.Context, into api.Key) (v PrefixVacancy, err error) {
+	db := w.cfg.Node.NewRouter()
+	defer db.Close()
+	v.Whole, _, err = readRestore(ctx, db, api.RestoreKey)
+	if err != nil {
+		return v, err
+	}
+	v.Vacancy, err = readVacancy(ctx, db, api.PrefixRestoreKey)
+	if err != nil || into == "" || v.Whole.Backup != "" {
+		return v, err
+	}
+	span := ranges.Prefixed(string(into))
+	req := wire.Request{Op: wire.Scan, Key: []byte(span.Start), End: []byte(span.End), Options: wire.Options{Flags: wire.KeysOnly}}
+	for {
+		page, err := settled(db.Do(ctx, req))
+		for _, pair := range page.Pairs {
+			if !wire.IsPage(pair.Key) {
+				v.Key = new(api.Key(pair.Key))
+				return v, err
+			}
+		}
+		if err != nil || len(page.Resume) == 0 {
+			return v, err
+		}
+		req.Key = page.Resume
+	}
+}
+
+// swapPrefix is swapRestore for the record of a Selection.
+func (w *Worker) swapPrefix(ctx context.Context, change RestoreChange) (rpc.None, error) {
+	return rpc.None{}, w.swapRecord(ctx, api.PrefixRestoreKey, change)
+}
