@@ -197,8 +197,8 @@ that is made for NAME afterwards is valid.`,
 }
 
 func roleFlag(cmd *cobra.Command) *string {
-	defer Offer(cmd, "role", string(certs.ReadOnly), string(certs.ReadWrite), string(certs.Admin))
-	return cmd.Flags().String("role", "", "the `role`: read-only, read-write or admin")
+	defer Offer(cmd, "role", string(certs.Limited), string(certs.ReadOnly), string(certs.ReadWrite), string(certs.Admin))
+	return cmd.Flags().String("role", "", "the `role`: limited (see \"drover grant\"), read-only, read-write or admin")
 }
 
 func lifetimeFlag(cmd *cobra.Command) *time.Duration {

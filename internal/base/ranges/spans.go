@@ -67,6 +67,12 @@ func (set Spans) Contains(key string) bool {
 	return i < len(set) && set[i].Start <= key
 }
 
+// Covers reports whether the start of span is in set, and all its other keys too.
+func (set Spans) Covers(span Span) bool {
+	i := set.search(span.Start)
+	return i < len(set) && set[i].Start <= span.Start && (set[i].End == "" || span.End != "" && span.End <= set[i].End)
+}
+
 // search returns the position of the first span that ends after key.
 func (set Spans) search(key string) int {
 	return sort.Search(len(set), func(i int) bool { return set[i].reaches(key) })

@@ -198,6 +198,13 @@ func (q *Request) OnlyReads() bool {
 	return q.Op == Commit && !new(ReadTransaction(codec.NewReader(q.Value))).Changes()
 }
 
+// MayHaveSteps reports whether q may be a Commit with at least n steps, and no fewer conditions if it has any. It decodes neither.
+func (q *Request) MayHaveSteps(n int) bool {
+	r := codec.NewReader(q.Value)
+	_, _, count := r.Bool(), r.Bool(), r.Count()
+	return q.Op == Commit && (count >= n || count == 0 && r.Count() >= n)
+}
+
 // checkCommit is CheckSizes for the Value of a Commit.
 func (q *Request) checkCommit(forwarded bool) error {
 	r := codec.NewReader(q.Value)

@@ -37,6 +37,8 @@ type Cluster interface {
 	// Top asks every node for its busiest keys and credentials, which takes a second.
 	Top(ctx context.Context) (Top, error)
 	Settings(ctx context.Context) ([]Setting, error)
+	// Grants lists those that this node knows, by name.
+	Grants(ctx context.Context) ([]Grant, error)
 
 	// Split returns when a range starts at each of the keys, which may come in
 	// any order. Repeating it is harmless. Give all keys in one call: that lets
@@ -52,6 +54,8 @@ type Cluster interface {
 	// once. The node's state becomes Removed when it holds nothing.
 	Drain(ctx context.Context, d DrainRequest) error
 	Set(ctx context.Context, name, value string) error
+	// Grant replaces that of its name. When it returns, every node that is up goes by it.
+	Grant(ctx context.Context, g Grant) error
 	// Verify compares the checksums of each range's replicas at one log index.
 	Verify(ctx context.Context) (Verification, error)
 	// Recover rebuilds the ranges that can no longer commit, or says how it would. It needs no

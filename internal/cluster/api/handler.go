@@ -39,6 +39,7 @@ func Handler(c Cluster) http.Handler {
 	serveGet(mux, "moves", withoutQuery(c.Moves))
 	serveGet(mux, "top", withoutQuery(c.Top))
 	serveGet(mux, "settings", withoutQuery(c.Settings))
+	serveGet(mux, "grants", withoutQuery(c.Grants))
 	serveGet(mux, "upgrade", withoutQuery(c.Upgrade))
 	serveGet(mux, "ranges", func(ctx context.Context, q query) ([]Range, error) {
 		pick := RangeQuery{ID: ranges.RangeID(q.numbers["id"]), Unavailable: q.Get("unavailable") == "true", Limit: int(q.numbers["limit"])}
@@ -64,6 +65,7 @@ func Handler(c Cluster) http.Handler {
 	servePost(mux, "recover", c.Recover)
 	servePost(mux, "trust", c.Trust)
 	serveChange(mux, "move", c.Move)
+	serveChange(mux, "grants", c.Grant)
 	serveChange(mux, "drain", c.Drain)
 	serveChange(mux, "moves/cancel", func(ctx context.Context, r cancelRequest) error { return c.CancelMove(ctx, r.Range) })
 	serveChange(mux, "moves/pause", func(ctx context.Context, r pauseRequest) error { return c.PauseMoves(ctx, r.Paused) })

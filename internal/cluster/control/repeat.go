@@ -22,6 +22,7 @@ var onRepeat = map[string]rpc.Repeat{
 	string(callClaimTurn):  rpc.Idempotent,
 	string(callDrain):      rpc.Idempotent,
 	string(callHello):      rpc.Idempotent,
+	string(callGrant):      rpc.Idempotent,
 	string(callHold):       rpc.Idempotent,
 	string(callJoin):       rpc.Idempotent,
 	string(callMark):       rpc.Idempotent,

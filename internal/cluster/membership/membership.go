@@ -99,6 +99,9 @@ type List struct {
 	Bar        ranges.Bar           `json:"bar,omitzero"`
 	Recoveries []api.RecoveryRecord `json:"recoveries,omitempty"`
 
+	// Grants are in the order of their names. Grant replaces the slice, so Next need not copy it.
+	Grants []api.Grant `json:"grants,omitempty"`
+
 	// Restore is for a status, or a recovery, without the system range.
 	Restore RestoreCopy `json:"restore,omitzero"`
 }

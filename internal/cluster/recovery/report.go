@@ -27,6 +27,9 @@ func (r *run) report(s *diagnosis) api.Recovery {
 	logs := byRange(s.Logs)
 	if s.dead.System {
 		report.System = new(describeStretch(plan.Stretch{From: s.system}, logs, true))
+		if len(r.Members.Grants) > 0 {
+			report.Notes = append(report.Notes, "The latest changes of grants may be lost, so a right that was withdrawn may be back: see `drover grant`.")
+		}
 	} else {
 		report.Working--
 	}

@@ -99,7 +99,7 @@ func (a *Authority) lock() (*os.File, error) {
 // names and addresses by which Redis clients and browsers will reach a node.
 // Nodes and clients share their names, so it refuses to turn one into the other.
 func (a *Authority) Issue(name string, role Role, hosts []string, lifetime time.Duration) (string, error) {
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return "", err
 	}
 	lock, err := a.lock()
@@ -161,7 +161,7 @@ func (a *Authority) replace(name string, files map[string][]byte) error {
 // SetPassword gives name a new password, or with the zero Role takes it away.
 // It updates the directory of every node.
 func (a *Authority) SetPassword(name string, role Role) (password string, err error) {
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return "", err
 	}
 	lock, err := a.lock()
@@ -252,7 +252,8 @@ func (a *Authority) readOptional(name string) ([]byte, error) {
 	return text, err
 }
 
-func checkName(name string) error {
+// CheckName refuses a name that no certificate or password can have.
+func CheckName(name string) error {
 	if !validName.MatchString(name) || slices.Contains([]string{caFile, caKeyFile, passwordsFile, revokedFile}, name) {
 		return fmt.Errorf("%q cannot be a name; use letters, digits and . _ @ -", name)
 	}

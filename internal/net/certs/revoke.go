@@ -78,7 +78,7 @@ func readLists(dir string) (lists []*x509.RevocationList, err error) {
 // Revoke revokes every certificate that name has had, and any others that it is given the serial numbers of.
 // It updates the directory of every holder, and returns how many had not been revoked before.
 func (a *Authority) Revoke(name string, others ...*big.Int) (count int, err error) {
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return 0, err
 	}
 	lock, err := a.lock()
@@ -117,7 +117,7 @@ func (a *Authority) publish(entries []x509.RevocationListEntry) error {
 	if err != nil {
 		return err
 	}
-	return a.share(revokedFile, pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der}), ReadOnly)
+	return a.share(revokedFile, pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der}), Limited)
 }
 
 // noteIssued records the certificate in name's directory, which a renewal replaces. It returns the numbers of all that name has had.

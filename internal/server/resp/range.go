@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -19,6 +20,7 @@ type scan struct {
 	start, end []byte // An empty end is no bound.
 	limit      int    // The most keys to read.
 	reverse    bool
+	only       *ranges.Spans // Unless it is nil, pipeline.call passes over all other keys.
 
 	pattern pattern // Picks the keys that SCAN and KEYS return.
 	cursor  uint64  // The cursor that SCAN was given, and once it has finished, the one that it returns.
@@ -149,7 +151,7 @@ func (p *pipeline) deleteRange(c *command) {
 		if req.Op != wire.Scan {
 			req.Options.Flags |= wire.PastGate
 		}
-		r, err := p.call(req, &command{deadline: clock.Now().Add(p.server.budget)})
+		r, err := p.call(req, &command{scan: c.scan, deadline: clock.Now().Add(p.server.budget)})
 		if errors.Is(err, router.ErrNotApplied) {
 			return r, err // The deletion may go on.
 		}

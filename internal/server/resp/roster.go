@@ -69,10 +69,10 @@ func (l *listing) appendLine(b []byte, now clock.Time) []byte {
 	return fmt.Appendf(b, " age=%d idle=%d flags=N db=0 sub=0 psub=0 ssub=0\n", age/time.Second, max(age-time.Duration(l.active.Load()), 0)/time.Second)
 }
 
-// listClients is CLIENT LIST. One that may not write learns nothing of the others.
+// listClients is CLIENT LIST. One that may not write all keys learns nothing of the others.
 func (c *conn) listClients(args [][]byte) *command {
 	list := []*listing{c.listing}
-	if c.access == ReadWrite {
+	if c.access == ReadWrite && !c.holder.limited {
 		list = c.server.roster.all()
 	}
 	switch {

@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"runtime"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/rights"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
@@ -57,6 +59,7 @@ const (
 	NoAccess Access = iota // Nothing but AUTH, HELLO and QUIT.
 	ReadOnly
 	ReadWrite
+	Limited // ReadWrite, within Config.Rights. Only an Authenticator uses this value.
 )
 
 // An Authenticator decides what connections may do. It is called concurrently.
@@ -73,6 +76,7 @@ type Authenticator interface {
 type Grant struct {
 	Access     Access
 	Credential string // Names the password's holder. Any role may see it.
+	Name       string // For Config.Rights.
 	// Recheck returns what the password grants now. A connection that goes on
 	// sending commands asks about once a second, so a password can be withdrawn.
 	Recheck func() Access
@@ -89,6 +93,11 @@ type Config struct {
 	Quota        *quota.Pool   // Bounds the connections, and the commands and replies that they hold.
 	Observe      func(Replies) // Is told of replies as they leave, concurrently. It must not block.
 	Connections  *atomic.Int64 // Is kept at the number of open connections.
+
+	// Rights returns those of a Limited connection, or nil if the node cannot tell yet. It must not block.
+	Rights func(name string) *rights.Rights
+	// Log is told who deletes a span of keys.
+	Log *slog.Logger
 
 	// StopBy says, once serving has ended, until when clients may take their replies. They have at least a command's time.
 	StopBy func() time.Time

@@ -153,6 +153,8 @@ func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
 		} else if members[i].failed == tryAgain {
 			c.dropKeysOf(t.queued...)
 			return members[i]
+		} else if members[i].failed == noPerm {
+			return refusing(members[i].errorText() + "; the transaction is discarded")
 		} else if members[i].errorText() == string(errNoScript) { // Redis would run the others, but only another node may know the script. See unstored.
 			return refusing(errLacksScript)
 		}

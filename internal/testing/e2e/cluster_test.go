@@ -198,7 +198,7 @@ func (c cluster) dial(nodes ...*localcluster.Node) *client.Client {
 	for _, n := range nodes {
 		addrs = append(addrs, n.Listen)
 	}
-	db, err := client.Dial(testContext(c.t), addrs)
+	db, err := client.Dial(testContext(c.t), addrs, client.WithCerts(c.AdminCerts()))
 	check(c.t, err)
 	c.t.Cleanup(func() { db.Close() })
 	return db

@@ -1,0 +1,185 @@
+package resp
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/rights"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/program"
+)
+
+// This file keeps a Limited connection to its keys. A command is judged as it is built, which within a transaction is at EXEC.
+// A program takes the rights along, and its Keys judge every step, whether or not it has declared the key.
+
+const noPerm = "NOPERM"
+
+// A reach says which keys a command may use, and how.
+type reach uint8
+
+const (
+	unlisted    reach = iota // It is refused.
+	noKeys                   // It concerns only the connection.
+	readsKeys                // Those of command.keys.
+	writesKeys               // Likewise.
+	runsProgram              // It may read those, and its steps show which it writes.
+	readsSpan                // All of its scan, or it is refused.
+	writesSpan               // Likewise.
+	readsOwn                 // Only that part of its scan which it may.
+	writesOwn                // Likewise.
+)
+
+// reaches has every command that a Limited connection may send. TestEveryCommandKeepsToItsRights fails for one that is not decided on.
+var reaches = func() map[string]reach {
+	byName := map[string]reach{}
+	for r, names := range map[reach]string{
+		noKeys:    "auth hello quit ping echo select client cluster command config info multi exec discard unwatch time script",
+		readsKeys: "get mget exists strlen type getrange ttl pttl expiretime pexpiretime watch",
+		writesKeys: "set setnx mset del unlink delifeq getset getdel append incr decr incrby decrby msetnx incrbyfloat rename renamenx " +
+			"setex psetex getex expire pexpire expireat pexpireat persist",
+		runsProgram: "eval eval_ro evalsha evalsha_ro",
+		readsSpan:   "range",
+		writesSpan:  "delrange",
+		readsOwn:    "scan keys dbsize",
+		writesOwn:   "flushdb flushall",
+	} {
+		for name := range strings.FieldsSeq(names) {
+			byName[name] = r
+		}
+	}
+	return byName
+}()
+
+// A holder is who a connection has shown itself to be.
+type holder struct {
+	credential string // For the log.
+	name       string // Of its grant.
+	limited    bool
+}
+
+// admit gives the connection what an Authenticator has answered.
+func (c *conn) admit(access Access) {
+	c.access, c.holder.limited = min(access, ReadWrite), access == Limited
+}
+
+// rights returns those of a Limited connection, as they are now.
+func (c *conn) rights() *rights.Rights {
+	if r := c.server.Rights(c.holder.name); r != nil {
+		return r
+	}
+	return &rights.Rights{Name: c.holder.name}
+}
+
+func denying(err error) *command { return refusing(noPerm + " " + err.Error()) }
+
+// checkVerb refuses what a Limited connection may not send, whatever its keys.
+func (c *conn) checkVerb(v *verb, args [][]byte) error {
+	switch {
+	case reaches[v.name] == unlisted:
+		return c.rights().Deny("use '" + v.name + "'")
+	case v.name == "script" && is(args[0], "FLUSH"):
+		return c.rights().Deny("flush the scripts, which all clients share")
+	case c.transaction != nil && (v.name == "auth" || v.name == "hello"): // The commands behind it would be judged as another's.
+		return c.rights().Deny("log in within a transaction")
+	}
+	return nil
+}
+
+// buildWithinRights is verb.build. An interpreter has no connection, and calls checkCall.
+func (c *conn) buildWithinRights(v *verb, args [][]byte) *command {
+	if c == nil || !c.holder.limited {
+		return v.build(c, args)
+	} else if err := c.checkVerb(v, args); err != nil {
+		return denying(err)
+	} else if reaches[v.name] == noKeys {
+		return v.build(c, args)
+	}
+	r := c.server.Rights(c.holder.name)
+	if r == nil {
+		return refusing(errNoCluster)
+	} else if len(r.Readable) == 0 { // So no program takes rights along before the cluster has grants, when its leader might not know them.
+		return denying(r.Deny("use '" + v.name + "'"))
+	}
+	cmd := v.build(c, args)
+	if err := confine(cmd, reaches[v.name], r); err != nil {
+		return denying(err)
+	}
+	return cmd
+}
+
+func confine(cmd *command, reach reach, r *rights.Rights) (err error) {
+	use := rights.Use(reach == writesKeys || reach == writesSpan || reach == writesOwn)
+	switch s := cmd.scan; {
+	case s == nil:
+		cmd.hasKey(func(key []byte) bool { err = r.CheckKey(use, key); return err != nil })
+	case reach == readsOwn || reach == writesOwn:
+		s.only = r.Spans(use)
+	default:
+		err = r.CheckSpan(use, s.start, s.end)
+	}
+	return err
+}
+
+// scanWithin has do carry out that part of a forward Scan which lies first within only. The answer resumes at the next.
+func scanWithin(only ranges.Spans, req wire.Request, do func(wire.Request) (wire.Response, error)) (wire.Response, error) {
+	parts := only.Within(ranges.Span{Start: string(req.Key), End: string(req.End)})
+	if len(parts) == 0 {
+		return wire.Response{}, nil
+	}
+	req.Key, req.End = []byte(parts[0].Start), []byte(parts[0].End)
+	r, err := do(req)
+	if err == nil && r.Code == wire.OK && len(r.Resume) == 0 && len(parts) > 1 {
+		r.Resume = []byte(parts[1].Start)
+	}
+	return r, err
+}
+
+// withRights begins the code of a Limited connection's program. No Access has this value.
+const withRights = 0x7f
+
+// confined returns the code of a program as this connection may send it.
+func (c *conn) confined(code []byte) []byte {
+	if !c.holder.limited {
+		return code
+	}
+	return append(c.rights().Append([]byte{withRights}), code...)
+}
+
+// takeRights gives keys any rights that begin code, and returns the rest.
+func takeRights(code []byte, keys *program.Keys) []byte {
+	if len(code) == 0 || code[0] != withRights {
+		return code
+	}
+	r := codec.NewReader(code[1:])
+	keys.Rights = rights.Decode(r)
+	return r.Rest()
+}
+
+// checkCall refuses a script the commands that its connection could not send.
+func (in *interpreter) checkCall(name string, built *command) error {
+	r := in.keys.Rights
+	if r == nil {
+		return nil
+	} else if reaches[name] == unlisted {
+		return r.Deny("use '" + name + "'")
+	}
+	return confine(built, reaches[name], r)
+}
+
+// denialOf returns the reply of a program that err has ended, if that is for lack of a right. Such a one changes nothing.
+func denialOf(err error) (reply []byte, denied bool) {
+	if why, denied := errors.AsType[rights.Denial](err); denied {
+		return appendError(nil, noPerm+" "+why.Error()), true
+	}
+	return nil, false
+}
+
+// logDeletion says who is about to delete a span of keys.
+func (c *conn) logDeletion(v *verb, cmd *command) {
+	if c.server.Log != nil && cmd.failed == "" {
+		c.server.Log.Info("a client deletes many keys", "credential", c.holder.credential, "from", c.raw.RemoteAddr().String(),
+			"command", v.name, "start", string(cmd.scan.start), "end", string(cmd.scan.end))
+	}
+}
