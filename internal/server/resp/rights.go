@@ -20,30 +20,38 @@ const noPerm = "NOPERM"
 type reach uint8
 
 const (
-	unlisted    reach = iota // It is refused.
-	noKeys                   // It concerns only the connection.
-	readsKeys                // Those of command.keys.
-	writesKeys               // Likewise.
-	runsProgram              // It may read those, and its steps show which it writes.
-	readsSpan                // All of its scan, or it is refused.
-	writesSpan               // Likewise.
-	readsOwn                 // Only that part of its scan which it may.
-	writesOwn                // Likewise.
+	unlisted      reach = iota // It is refused.
+	noKeys                     // It concerns only the connection.
+	readsKeys                  // Those of command.keys.
+	writesKeys                 // Likewise.
+	storesInFirst              // It writes the first, and reads the others.
+	runsProgram                // It may read those, and its steps show which it writes.
+	readsSpan                  // All of its scan, or it is refused.
+	writesSpan                 // Likewise.
+	readsOwn                   // Only that part of its scan which it may.
+	writesOwn                  // Likewise.
 )
 
 // reaches has every command that a Limited connection may send. TestEveryCommandKeepsToItsRights fails for one that is not decided on.
 var reaches = func() map[string]reach {
 	byName := map[string]reach{}
 	for r, names := range map[reach]string{
-		noKeys:    "auth hello quit ping echo select client cluster command config info multi exec discard unwatch time script",
-		readsKeys: "get mget exists strlen type getrange ttl pttl expiretime pexpiretime watch",
+		noKeys: "auth hello quit ping echo select client cluster command config info multi exec discard unwatch time script",
+		readsKeys: "get mget exists strlen type getrange ttl pttl expiretime pexpiretime watch " +
+			"hget hmget hexists hstrlen hlen hkeys hvals hgetall hrandfield hscan llen lindex lrange lpos scard sismember smismember srandmember sscan smembers " +
+			"sinter sunion sdiff sintercard zcard zscore zmscore zrank zrevrank zrandmember zscan zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex " +
+			"zrevrangebylex zcount zlexcount zunion zinter zdiff zintercard xlen xrange xrevrange xread",
 		writesKeys: "set setnx mset del unlink delifeq getset getdel append incr decr incrby decrby msetnx incrbyfloat rename renamenx " +
-			"setex psetex getex expire pexpire expireat pexpireat persist",
-		runsProgram: "eval eval_ro evalsha evalsha_ro",
-		readsSpan:   "range",
-		writesSpan:  "delrange",
-		readsOwn:    "scan keys dbsize",
-		writesOwn:   "flushdb flushall",
+			"setex psetex getex expire pexpire expireat pexpireat persist " +
+			"hset hmset hsetnx hincrby hincrbyfloat hdel lpush rpush lpushx rpushx lpop rpop lmpop lmove rpoplpush lset linsert lrem ltrim blpop brpop bzpopmin " +
+			"bzpopmax blmpop bzmpop brpoplpush blmove sadd srem spop smove zadd zincrby zrem zpopmin zpopmax zmpop zremrangebyrank zremrangebyscore zremrangebylex " +
+			"xadd xtrim xdel",
+		storesInFirst: "sinterstore sunionstore sdiffstore zrangestore zunionstore zinterstore zdiffstore",
+		runsProgram:   "eval eval_ro evalsha evalsha_ro",
+		readsSpan:     "range",
+		writesSpan:    "delrange",
+		readsOwn:      "scan keys dbsize",
+		writesOwn:     "flushdb flushall",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			byName[name] = r
@@ -110,10 +118,13 @@ func (c *conn) buildWithinRights(v *verb, args [][]byte) *command {
 }
 
 func confine(cmd *command, reach reach, r *rights.Rights) (err error) {
-	use := rights.Use(reach == writesKeys || reach == writesSpan || reach == writesOwn)
+	use := rights.Use(reach == writesKeys || reach == storesInFirst || reach == writesSpan || reach == writesOwn)
 	switch s := cmd.scan; {
 	case s == nil:
-		cmd.hasKey(func(key []byte) bool { err = r.CheckKey(use, key); return err != nil })
+		cmd.hasKey(func(key []byte) bool {
+			err, use = r.CheckKey(use, key), use && reach != storesInFirst
+			return err != nil
+		})
 	case reach == readsOwn || reach == writesOwn:
 		s.only = r.Spans(use)
 	default:

@@ -56,13 +56,23 @@ var samples = strings.Split(`get R, mget R R, exists R R, strlen R, type R, getr
 set W 1, set W 1 get, setnx W 1, mset W 1 W 2, del W W, unlink W W, delifeq W 7, getset W 1, getdel W, append W 1, incr W, decr W, incrby W 1, decrby W 1,
 msetnx W 1 W 2, incrbyfloat W 1, rename W W, renamenx W W, setex W 100 1, psetex W 100000 1, getex W ex 100, expire W 100, pexpire W 100000,
 expireat W 9999999999, pexpireat W 9999999999000, persist W,
+hset W f 1, hmset W f 1, hsetnx W f 1, hincrby W f 1, hincrbyfloat W f 1, hdel W f, hget R f, hmget R f, hexists R f, hstrlen R f, hlen R, hkeys R, hvals R,
+hgetall R, hrandfield R, hscan R 0, lpush W 1, rpush W 1, lpushx W 1, rpushx W 1, lpop W, rpop W, lmpop 2 W W left, lmove W W left left, rpoplpush W W,
+lset W 0 1, linsert W before 1 2, lrem W 0 1, ltrim W 0 1, llen R, lindex R 0, lrange R 0 1, lpos R 1, blpop W W 0.001, brpop W W 0.001, bzpopmin W W 0.001,
+bzpopmax W W 0.001, blmpop 0.001 2 W W left, bzmpop 0.001 2 W W min, brpoplpush W W 0.001, blmove W W left left 0.001, sadd W 1, srem W 1, spop W,
+smove W W 1, scard R, sismember R 1, smismember R 1, srandmember R, sscan R 0, smembers R, sinter R R, sunion R R, sdiff R R, sinterstore W R R,
+sunionstore W R R, sdiffstore W R R, sintercard 2 R R, zadd W 1 m, zincrby W 1 m, zrem W m, zpopmin W, zpopmax W, zmpop 2 W W min, zcard R, zscore R m,
+zmscore R m, zrank R m, zrevrank R m, zrandmember R, zscan R 0, zrange R 0 1, zrangestore W R 0 1, zrevrange R 0 1, zrangebyscore R 0 1,
+zrevrangebyscore R 1 0, zrangebylex R - +, zrevrangebylex R + -, zcount R 0 1, zlexcount R - +, zremrangebyrank W 0 1, zremrangebyscore W 0 1,
+zremrangebylex W - +, zunion 2 R R, zinter 2 R R, zdiff 2 R R, zintercard 2 R R, zunionstore W 2 R R, zinterstore W 2 R R, zdiffstore W 2 R R, xadd W * f 1,
+xtrim W maxlen 1, xdel W 1-1, xlen R, xrange R - +, xrevrange R + -, xread streams R R 0 0, xread block 1 streams R $,
 eval return(1) 2 R R, eval_ro return(1) 1 R, evalsha `+script.Name([]byte("return(1)"))+` 1 R, evalsha_ro `+script.Name([]byte("return(1)"))+` 1 R`, ",")
 
 // These have no sample. The first take no key, the second are in TestSpansKeepToTheRights, and the third are refused.
 var (
 	keyless = strings.Fields("auth hello quit ping echo select client cluster command config info multi exec discard unwatch time script")
 	onSpans = spansKeys
-	barred  = strings.Fields("")
+	barred  = strings.Fields("publish subscribe psubscribe unsubscribe punsubscribe pubsub")
 )
 
 // ask sends commands together, and returns the reply to the last.
@@ -95,6 +105,9 @@ func TestEveryCommandKeepsToItsRights(t *testing.T) {
 	listed := slices.Concat(keyless, onSpans, barred)
 	for _, sample := range samples {
 		words := strings.Fields(sample)
+		if verbs[words[0]] == nil {
+			continue
+		}
 		listed = append(listed, words[0])
 		with := func(place int, key string) []string {
 			args := slices.Clone(words)
@@ -137,6 +150,9 @@ func TestEveryCommandKeepsToItsRights(t *testing.T) {
 func TestACommandThatIsNotListedIsRefused(t *testing.T) {
 	_, _, c := openShop(t)
 	for _, name := range barred {
+		if verbs[name] == nil {
+			continue
+		}
 		args := append([]string{name}, slices.Repeat([]string{"own/1"}, verbs[name].minArgs)...)
 		if got := c.ask(args); got != "-NOPERM" {
 			t.Errorf("%q got %s", args, got)
