@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/collection"
 )
 
 func init() {
@@ -54,7 +56,9 @@ func getCommand() *cobra.Command {
 		Args:    ArgCount(1),
 	}, func(ctx context.Context, c *client.Client, args []string) (bool, error) {
 		value, found, err := c.Get(ctx, []byte(args[0]))
-		if found {
+		if wire.IsHead(value) {
+			return true, fmt.Errorf("the key holds a Redis %s; read it through the Redis port", collection.TypeOf(value))
+		} else if found {
 			_, err = stdout.Write(append(value, '\n'))
 		}
 		return found, err

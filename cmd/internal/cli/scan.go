@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
@@ -14,7 +15,9 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/server/collection"
 )
 
 func scanCommand() *cobra.Command {
@@ -26,6 +29,7 @@ func scanCommand() *cobra.Command {
 		Long: `Print keys and values in order, from START up to but not including END.
 
 Each line is a key, a tab and a value. Text that would break the line is quoted.
+A Redis collection shows only its type, such as (Redis hash).
 An empty END means no bound. A scan across ranges is not one snapshot.
 
 A range that is unavailable ends the scan with an error. With --skip-unavailable
@@ -60,23 +64,41 @@ type scanner struct {
 
 // print prints the pairs of span. If it fails, it returns the part of span that it did not reach.
 func (s *scanner) print(ctx context.Context, span ranges.Span) (rest ranges.Span, err error) {
+	for metPage := true; metPage && err == nil; {
+		span, metPage, err = s.printUpToPage(ctx, span)
+	}
+	return span, err
+}
+
+// printUpToPage stops at the first page of a collection, and then returns what lies beyond them all.
+func (s *scanner) printUpToPage(ctx context.Context, span ranges.Span) (rest ranges.Span, metPage bool, _ error) {
 	scan := s.client.Scan
 	if s.reverse {
 		scan = s.client.ScanReverse
 	}
 	for pair, err := range scan(ctx, []byte(span.Start), []byte(span.End), s.limit-s.printed) {
 		if err != nil {
-			return span, err
+			return span, false, err
 		}
-		fmt.Fprintf(s.out, "%s\t%s\n", printable(string(pair.Key)), printable(string(pair.Value)))
+		from, to, value := string(pair.Key), string(pair.Key)+"\x00", printable(string(pair.Value))
+		owner, id, isPage := wire.OwnerOf(pair.Key)
+		if isPage {
+			from, to = string(wire.PageKey(owner, id, 0)), max(to, string(wire.PageKey(owner, id, math.MaxUint64)))
+		} else if wire.IsHead(pair.Value) {
+			value = "(Redis " + collection.TypeOf(pair.Value) + ")"
+		}
 		if s.reverse {
-			span.End = string(pair.Key)
+			span.End = from
 		} else {
-			span.Start = string(pair.Key) + "\x00"
+			span.Start = to
 		}
+		if isPage {
+			return span, true, nil
+		}
+		fmt.Fprintf(s.out, "%s\t%s\n", printable(string(pair.Key)), value)
 		s.printed++
 	}
-	return span, nil
+	return span, false, nil
 }
 
 // printAvailable prints span range by range, and passes over those that refuse.

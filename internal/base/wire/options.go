@@ -98,6 +98,10 @@ const (
 	// Sliced has a Get within a transaction answer with only a Slice of the value. The Number is the length of it all.
 	Sliced
 
+	// IfString has a write, or a Get within a transaction, answer No if the key holds the head of a collection, or if an Append
+	// would make it seem to. The Number is then HeadNumber, and nothing changes. It waits for version.Collections.
+	IfString
+
 	flagLimit
 )
 
@@ -136,6 +140,9 @@ func (o Options) check(op Op) error {
 	}
 	if op == Get || op == Put || op == Scan || op == SetGate {
 		allowed |= ForRestore
+	}
+	if op >= Put && op <= Expire && op != Delete && op != OrderedGet {
+		allowed |= IfString
 	}
 	switch {
 	case o.TTL != 0 && !takesTTL, o.Flags&^allowed&KeepTTL != 0:

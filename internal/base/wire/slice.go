@@ -15,7 +15,7 @@ func (s Slice) Get(key []byte) Step {
 
 // Slice is the inverse of Slice.Get. It reports whether the step is such a one.
 func (s *Step) Slice() (_ Slice, ok bool) {
-	if s.Op != Get || s.Options != (Options{Flags: Sliced}) || len(s.Value) > 0 {
+	if s.Op != Get || s.Options != (Options{Flags: Sliced | s.Options.Flags&IfString}) || len(s.Value) > 0 {
 		return Slice{}, false
 	}
 	r := codec.NewReader(s.Expected)

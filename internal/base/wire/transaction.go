@@ -163,9 +163,11 @@ func (t *Transaction) Check() error {
 		}
 	}
 	for _, s := range t.Steps {
-		const allowed = KeepTTL | ReturnOld | ReturnTTL | IfNoTTL | IfTTL | IfLater | IfSooner | IfPresent | KeysOnly
+		const allowed = KeepTTL | ReturnOld | ReturnTTL | IfNoTTL | IfTTL | IfLater | IfSooner | IfPresent | KeysOnly | IfString
 		if _, ok := s.Slice(); ok {
 			s.Options = Options{}
+		} else if s.Op == Get {
+			s.Options.Flags &^= IfString
 		}
 		if s.Op == Scan || s.Op == OrderedGet || s.Op >= SetGate || s.Options.Flags&^allowed != 0 || s.Options.Room != 0 {
 			return fmt.Errorf("operation %d cannot be part of a transaction, or not with its options", s.Op)

@@ -131,7 +131,7 @@ func NeedsWhole(op wire.Op, o wire.Options) bool {
 // Decidable reports whether a leader may decide a write. All that a decided write
 // can say is which value its key is to hold, with no deadline.
 func Decidable(op wire.Op, o wire.Options) bool {
-	return op.Conditional() && op < wire.OrderedGet && o == wire.Options{}
+	return op.Conditional() && op < wire.OrderedGet && o == wire.Options{Flags: o.Flags & wire.IfString}
 }
 
 func (w *Write) append(b []byte) []byte {

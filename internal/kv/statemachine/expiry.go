@@ -259,11 +259,17 @@ func (s *State) writeExpiring(w *Write, stored Value) (Value, Result) {
 
 // evaluateExpiring is evaluate with w.Options, for a key that has a deadline or none. It also returns the next deadline.
 func (s *State) evaluateExpiring(w *Write, old Value, deadline time.Duration) (Value, time.Duration, Result) {
+	if meetsHead(w.Options, old) {
+		return old, deadline, noString(old)
+	}
 	tooLong := w.Options.LacksRoomFor(old.Bytes)
 	if tooLong && (w.Options.Seen == wire.Digest{} || w.Options.Seen != wire.DigestOf(old.Bytes)) {
 		return old, deadline, Result{Code: wire.TooLong, Value: old.Bytes}
 	}
 	value, result := evaluate(w, old)
+	if w.Op == wire.Append && meetsHead(w.Options, value) {
+		return old, deadline, noString(value)
+	}
 	deadline, allowed := s.deadlineAfter(w, deadline)
 	if tooLong {
 		result.Number = wire.AsSeen

@@ -86,6 +86,8 @@ func (s *State) try(part *wire.Transaction, values Values) trial {
 func (s *State) take(step *wire.Step, v *Value, l *intent.Lock) Result {
 	if step.Op == wire.Get && len(step.Value) > 0 {
 		return Result{Value: step.Value} // See wire.Echo.
+	} else if meetsHead(step.Options, *v) {
+		return noString(*v)
 	} else if step.Op == wire.Get {
 		result := s.resultOfRead(step.Options, *v, l.Deadline)
 		if slice, ok := step.Slice(); ok {

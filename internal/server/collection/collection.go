@@ -1,7 +1,5 @@
 // Package collection has Redis's commands on hashes, sets, sorted sets, lists and streams, as pure code over package tree.
-// Its replies and errors are those of Redis 7.0. Nothing here blocks.
-//
-// No port offers these commands yet: journal/decisions/collections.md says what must come first.
+// Its replies and errors are those of Redis 7.0. Nothing here blocks: see Wait.
 package collection
 
 import (
@@ -12,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/server/collection/tree"
 	"github.com/drover-kv/drover/internal/server/numeral"
 )
@@ -63,7 +62,7 @@ const (
 
 // Commands returns them all.
 func Commands() []Command {
-	return slices.Concat(hashCommands, setCommands, sortedCommands, listCommands, streamCommands)
+	return slices.Concat(hashCommands, setCommands, sortedCommands, listCommands, streamCommands, blockingCommands)
 }
 
 // Run takes the arguments behind the name. If the reply is an Error, nothing has been written.
@@ -90,6 +89,55 @@ func (cmd *Command) Run(env Env, args [][]byte) (reply Reply, err error) {
 
 func (cmd *Command) wrongCount() Error {
 	return Error("ERR wrong number of arguments for '" + cmd.Name + "' command")
+}
+
+// Arity returns how many arguments may follow the name.
+func (cmd *Command) Arity() (least, most int) { return cmd.minArgs, cmd.maxArgs }
+
+// Keys returns those of the arguments that are keys. The command uses no others. There must be as many arguments as Arity says.
+func (cmd *Command) Keys(args [][]byte) [][]byte {
+	switch cmd.Name {
+	case "smove", "lmove", "rpoplpush", "blmove", "brpoplpush", "zrangestore":
+		return args[:2]
+	case "sinter", "sunion", "sdiff", "sinterstore", "sunionstore", "sdiffstore":
+		return args
+	case "blpop", "brpop", "bzpopmin", "bzpopmax":
+		return args[:len(args)-1]
+	case "lmpop", "zmpop", "sintercard", "zintercard", "zunion", "zinter", "zdiff":
+		return counted(args)
+	case "blmpop", "bzmpop":
+		return counted(args[1:])
+	case "zunionstore", "zinterstore", "zdiffstore":
+		return slices.Concat(args[:1], counted(args[1:]))
+	case "xread":
+		keys, _ := streamsOf(args)
+		return keys
+	}
+	return args[:1]
+}
+
+// counted returns the keys behind their number, and none if that is wrong.
+func counted(args [][]byte) [][]byte {
+	if n, valid := numeral.ParseInt(args[0]); valid && n > 0 && n < int64(len(args)) {
+		return args[1 : 1+n]
+	}
+	return nil
+}
+
+// TypeName returns what TYPE calls a kind.
+func TypeName(kind tree.Kind) string {
+	if kind < hashKind || kind > streamKind {
+		return "unknown"
+	}
+	return [...]string{hashKind: "hash", setKind: "set", sortedKind: "zset", listKind: "list", streamKind: "stream"}[kind]
+}
+
+// TypeOf returns what TYPE calls a value.
+func TypeOf(value []byte) string {
+	if !wire.IsHead(value) {
+		return "string"
+	}
+	return TypeName(tree.Kind(^wire.HeadNumber(value)))
 }
 
 // A call is one run of a command. Its methods do not return if that fails.

@@ -39,8 +39,13 @@ ZADD lex 7+member* 7+member*; ZRANGE lex name name BYLEX REV? LIMIT+count+count?
 ZREVRANGEBYLEX lex name name LIMIT+count+count?; ZLEXCOUNT lex name name; ZREMRANGEBYLEX lex name name
 LPUSH l value* value*; RPUSH l value* value*; LPUSHX l value*; RPUSHX l value*; LPOP l count?; RPOP l count?; LMPOP 2 l l side COUNT+count?; LMOVE l l side side; RPOPLPUSH l l
 LSET l index value; LINSERT l where value value; LREM l count value; LTRIM l count index; LLEN l; LINDEX l index; LRANGE l index index; LPOS l value RANK+count? COUNT+count? MAXLEN+index?
+BLPOP l l? wait; BRPOP l wait; BLMPOP wait 2 l l side COUNT+count?; BLMOVE l l side side wait; BRPOPLPUSH l l wait; BZPOPMIN z z? wait; BZPOPMAX z wait; BZMPOP wait 2 z z extreme COUNT+count?
 XADD x next value+value*; XADD x next value+value; XADD x NOMKSTREAM? MAXLEN+index? MINID+=+id? next value+value; XADD x id value value; XTRIM x MAXLEN =? index LIMIT+none?; XTRIM x MINID id
 XDEL x id*; XLEN x; XRANGE x edge edge COUNT+count?; XREVRANGE x edge edge COUNT+count?; XREAD COUNT+count? STREAMS x x id after`
+
+func formsIn(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == ';' || r == '\n' })
+}
 
 var words = map[string]string{
 	"h": "h1 h2", "s": "s1 s2 s3 o1", "z": "z1 z2 o2", "zs": "z1 z2 s1 o1 o2", "l": "l1 l2", "x": "x1 x2", "out": "o1 o2", "lex": "lex", "any": "h1 s1 z1 l1 x1 text absent",
@@ -48,7 +53,7 @@ var words = map[string]string{
 	"count": "0 1 1 2 3 5 -1 -2 -4", "index": "0 0 1 2 5 11 30 100 -1 -1 -2 -7 -30 -100 9223372036854775807", "none": "0 -1", "all": "1000",
 	"score": "0 1 1 2 3 -1 -2.5 0.1 1e17 1e-5 123456789012 inf -inf +inf 0x10 .5", "bound": "-inf +inf -inf +inf (-inf (inf 0 (0 1 (1 2 (3 0.1 -2.5 1e999 (",
 	"name": "- + - + [ ( [m1 (m1 [m2 (m3 [m35 (m9", "flag": "NX XX GT LT CH INCR ch", "extreme": "MIN max", "side": "LEFT right", "where": "BEFORE after", "how": "SUM min MAX",
-	"glob": "* m1* *3 m?", "after": "$ 0 0-1",
+	"wait": "0 1 0.5 0 1 0.5 1e3 -1", "glob": "* m1* *3 m?", "after": "$ 0 0-1",
 	"junk": "x 1.5 007 +1 - + nan 1e999 1e-999 1_0 99999999999999999999 0 -1 2 COUNT LIMIT WITHSCORES REV BYSCORE 0-0 (0-0 1-2-3",
 }
 
@@ -81,7 +86,7 @@ func (m *maker) word(name string) string {
 	return name
 }
 
-func (m *maker) command(form string) (args []string) {
+func (m *maker) soundCommand(form string) (args []string) {
 	for _, part := range strings.Fields(form) {
 		times := 1
 		if strings.HasSuffix(part, "?") {
@@ -95,6 +100,11 @@ func (m *maker) command(form string) (args []string) {
 			}
 		}
 	}
+	return args
+}
+
+func (m *maker) command(form string) []string {
+	args := m.soundCommand(form)
 	// A mistake could have these pop at random, leave a scan unfinished, or mix the scores of lex, where replies may differ.
 	if m.IntN(8) > 0 || args[0] == "SPOP" || strings.HasSuffix(args[0], "SCAN") || args[0] == "ZADD" && args[1] == "lex" {
 		return args
@@ -169,32 +179,66 @@ func essenceOf(name string, in *bufio.Reader) string {
 	return strings.NewReplacer(`"-0"`, `"0"`, ",-0]", ",0]", ",-0 ", ",0 ").Replace(joined(first, items) + " ")
 }
 
+// A server is a connection to Redis or to Drover.
+type server struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+func (s *server) send(args ...string) {
+	var words Array
+	for _, arg := range args {
+		words = append(words, []byte(arg))
+	}
+	s.Write(AppendReply(nil, words, false))
+}
+
+// do puts a command that could block within MULTI.
+func (s *server) do(args ...string) string {
+	if args[0][0] == 'B' {
+		return s.doWithinMulti(args)
+	}
+	s.send(args...)
+	return essenceOf(args[0], s.in)
+}
+
+func (s *server) doWithinMulti(commands ...[]string) (replies string) {
+	s.do("MULTI")
+	for _, args := range commands {
+		s.send(args...)
+		if queued := essenceOf(args[0], s.in); queued[0] == '-' {
+			s.do("DISCARD")
+			return queued
+		}
+	}
+	s.send("EXEC")
+	if line, _ := s.in.ReadString('\n'); line[0] != '*' {
+		return line
+	}
+	for _, args := range commands {
+		replies += essenceOf(args[0], s.in)
+	}
+	return replies
+}
+
 // startRedis returns nil if there is no Redis 7.0. Later ones write scores and some errors otherwise.
-func startRedis(t *testing.T) func(args ...string) string {
+func startRedis(t *testing.T) *server {
 	if version, _ := exec.Command("redis-server", "--version").Output(); !strings.Contains(string(version), "v=7.0.") {
 		return nil
 	}
 	dir := t.TempDir()
-	server := exec.Command("redis-server", "--port", "0", "--unixsocket", "s", "--save", "", "--dir", dir)
-	if err := server.Start(); err != nil {
+	process := exec.Command("redis-server", "--port", "0", "--unixsocket", "s", "--save", "", "--dir", dir)
+	if err := process.Start(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		server.Process.Kill()
-		server.Wait()
+		process.Process.Kill()
+		process.Wait()
 	})
 	for giveUp := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 		if socket, err := net.Dial("unix", filepath.Join(dir, "s")); err == nil {
 			t.Cleanup(func() { socket.Close() })
-			in := bufio.NewReader(socket)
-			return func(args ...string) string {
-				var words Array
-				for _, arg := range args {
-					words = append(words, []byte(arg))
-				}
-				socket.Write(AppendReply(nil, words, false))
-				return essenceOf(args[0], in)
-			}
+			return &server{socket, bufio.NewReader(socket)}
 		} else if time.Now().After(giveUp) {
 			t.Fatal(err)
 		}
@@ -202,19 +246,18 @@ func startRedis(t *testing.T) func(args ...string) string {
 }
 
 // repliesOfRedis sums up what Redis 7.0.15 answered, for machines that lack it. Change it only where the test compares with one.
-const repliesOfRedis = "6edd3ab044c4c6e9"
+const repliesOfRedis = "36f79fd8689c5db0"
 
 func TestRandomCommandsGetTheRepliesOfRedis(t *testing.T) {
 	redis, digest, differences := startRedis(t), sha256.New(), 0
-	all := strings.FieldsFunc(forms, func(r rune) bool { return r == ';' || r == '\n' })
-	succeeded := map[string]int{}
+	all, succeeded := formsIn(forms), map[string]int{}
 	for seed := range uint64(*seeds) {
 		m, d, resp3 := &maker{Rand: rand.New(rand.NewPCG(seed, 1))}, newDatabase(t, []int{64, 64, 0}[seed%3]), seed%2 == 1
 		d.Values["text"] = []byte("text")
 		if redis != nil {
-			redis("HELLO", fmt.Sprint(2+seed%2))
-			redis("FLUSHALL")
-			redis("SET", "text", "text")
+			redis.do("HELLO", fmt.Sprint(2+seed%2))
+			redis.do("FLUSHALL")
+			redis.do("SET", "text", "text")
 		}
 		for range 10_000 {
 			args := m.command(all[m.IntN(len(all))])
@@ -223,7 +266,7 @@ func TestRandomCommandsGetTheRepliesOfRedis(t *testing.T) {
 			succeeded[strings.ToLower(args[0])] += countOf(got[0] != '-')
 			if redis == nil {
 				continue
-			} else if want := redis(args...); got != want {
+			} else if want := redis.do(args...); got != want {
 				t.Errorf("seed %d: %q => %s, but Redis says %s", seed, args, got, want)
 				differences++
 			}

@@ -48,6 +48,10 @@ func (id entryID) text() []byte { return fmt.Appendf(nil, "%d-%d", id.ms, id.seq
 
 func (s stream) idOf(key []byte) entryID {
 	s.c.need(len(key) == 16, tree.ErrDamaged)
+	return idFrom(key)
+}
+
+func idFrom(key []byte) entryID {
 	return entryID{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
 }
 
@@ -240,18 +244,33 @@ func readingStream(backward bool) routine {
 	}
 }
 
-// readStreams has no BLOCK, which is for its caller to take off.
+// streamsOf returns the keys and the IDs of an XREAD, and none if it is malformed.
+func streamsOf(args [][]byte) (keys, ids [][]byte) {
+	for len(args) >= 2 && !is(args[0], "STREAMS") {
+		args = args[2:]
+	}
+	if len(args)%2 == 0 {
+		return nil, nil
+	}
+	return args[1 : 1+len(args)/2], args[1+len(args)/2:]
+}
+
 func readStreams(c *call, args [][]byte) Reply {
 	count := 0
 	for ; len(args) < 2 || !is(args[0], "STREAMS"); args = args[2:] {
-		c.need(len(args) >= 2 && is(args[0], "COUNT"), errSyntax)
-		count = c.integer(args[1])
+		c.need(len(args) >= 2, errSyntax)
+		if c.either(args[0], "COUNT", "BLOCK") {
+			_, err := parseMillis(args[1])
+			c.Check(err)
+		} else {
+			count = c.integer(args[1])
+		}
 	}
 	if count <= 0 {
 		count = many
 	}
 	c.need(len(args)%2 == 1, Error("ERR Unbalanced XREAD list of streams: for each stream key an ID or '$' must be specified."))
-	keys, ids := args[1:1+len(args)/2], args[1+len(args)/2:]
+	keys, ids := streamsOf(args)
 	var found Sections
 	asked := map[string]bool{}
 	for i, key := range keys {

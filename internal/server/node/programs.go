@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -38,6 +39,8 @@ func (n programNode) Submit(req *wire.Request, done func(wire.Response)) {
 }
 
 func (n programNode) Agreed(own clock.Time) clock.Time { return n.anyLoop.Agreed(own) }
+
+func (n programNode) ClusterVersion() version.Version { return n.control.ClusterVersion() }
 
 func (n programNode) SpanOf(key []byte) ranges.Span {
 	if route, known := n.control.RouteOf(key); known {

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -28,6 +29,8 @@ type guessingNode struct {
 func (n *guessingNode) Guess([]byte) ([]byte, bool, bool) {
 	return []byte(n.guess), n.guess != "", true
 }
+
+func (*guessingNode) ClusterVersion() version.Version { return version.Binary }
 
 func (*guessingNode) SpanOf(key []byte) ranges.Span {
 	if string(key) < "m" {

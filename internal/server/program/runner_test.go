@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -32,6 +33,8 @@ func (slowNode) Submit(_ *wire.Request, done func(wire.Response)) {
 func (slowNode) Guess([]byte) (_ []byte, found, known bool) { return nil, false, false }
 
 func (slowNode) Agreed(own clock.Time) clock.Time { return own }
+
+func (slowNode) ClusterVersion() version.Version { return version.Binary }
 
 func (slowNode) SpanOf(key []byte) ranges.Span {
 	return ranges.Span{Start: string(key), End: string(key) + "\x00"}

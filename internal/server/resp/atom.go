@@ -24,7 +24,11 @@ type atom struct {
 	members []*command // The commands whose outcomes it brings, in order. Their parts are never sent.
 	isExec  bool       // Its reply is an array of theirs.
 	call    queued     // Of a program that has yet to be made into a request.
+	from    sender     // If that is a plain read of a collection.
 	watches []*watch   // Those that a WATCH begins.
+
+	publishes bool // It is a PUBLISH, whose key no client may name.
+	hidesNil  bool // It is a run of a command that blocks, and has no reply if it finds nothing.
 
 	keyQueue *router.KeyQueue // Of its part.
 }
@@ -84,7 +88,9 @@ func (c *command) sendAs(req wire.Request) {
 	p.of, p.To, p.Op, p.Key, p.Value, p.Options.Flags = c, p, req.Op, req.Key, req.Value, wire.PastGate
 }
 
-func (c *command) needsOnlyASlice() bool { return c.shape == valueSlice || c.shape == valueLength }
+func (c *command) needsOnlyASlice() bool {
+	return c.shape == valueSlice || c.shape == valueLength || c.shape == typeName
+}
 
 func stepsOf(members []*command) (steps []wire.Step) {
 	for _, m := range members {
@@ -96,13 +102,18 @@ func stepsOf(members []*command) (steps []wire.Step) {
 // steps returns what c's parts would do, for a transaction.
 func (c *command) steps() []wire.Step {
 	if c.sliced {
-		return []wire.Step{cmp.Or(c.slice, &wire.EmptySlice).Get(c.parts[0].Key)}
+		step := wire.Step{Op: wire.Get, Key: c.parts[0].Key, Options: wire.Options{Flags: wire.KeysOnly}}
+		if c.shape != typeName {
+			step = cmp.Or(c.slice, &wire.EmptySlice).Get(step.Key)
+		}
+		step.Options.Flags |= c.ifString
+		return []wire.Step{step}
 	}
 	steps := make([]wire.Step, len(c.parts))
 	for i := range steps {
 		p := &c.parts[i]
 		steps[i] = wire.Step{Op: p.Op, Key: p.Key, Value: p.Value, Expected: p.Expected, Delta: p.Delta, Options: p.Options}
-		if p.Op == wire.Get && (c.shape == okCount || c.shape == typeName) {
+		if p.Op == wire.Get && (c.shape == okCount || c.shape == typeName && c.ifString == 0) {
 			steps[i].Options.Flags = wire.KeysOnly
 		}
 	}
@@ -139,7 +150,10 @@ func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
 	switch {
 	case !c.note(r, err) || !p.makeRoom(c, min(len(r.Value), maxReplyBytes)):
 	case c.shape == ofProgram:
-		c.text = bytes.Clone(r.Value)
+		c.setReply(r.Value)
+		if c.op.Writes() && len(c.text) > 0 {
+			p.server.wrote(c.atom.keys)
+		}
 	default:
 		steps := 0
 		for _, m := range c.atom.members {
@@ -157,6 +171,9 @@ func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
 func (p *pipeline) startReading(c *command, valueBytes int) {
 	if c.atom.watches != nil {
 		go p.beginWatches(c)
+		return
+	} else if c.shape == ofProgram {
+		go p.readCollection(c)
 		return
 	}
 	read := &together.Read{Steps: stepsOf(c.atom.members), ValueBytes: valueBytes}

@@ -64,7 +64,8 @@ const everyCommand = `
 	SET a 9 EX 0 => -ERR
 	SET a 9 NX XX => -ERR
 	MSET a 9 b => -ERR
-	LPUSH a 9 => -ERR
+	LPUSH a 9 => -WRONGTYPE
+	SETBIT a 9 1 => -ERR
 	"a\r\n+OK" => -ERR
 	GET => -ERR
 	MULTI => OK
@@ -293,7 +294,7 @@ func TestOnlyDjangoRedisGetsUnusualErrors(t *testing.T) {
 func TestAFeatureThatIsLeftOutIsNamed(t *testing.T) {
 	c := open(t, nil).dial()
 	for line, want := range map[string]string{
-		"FCALL abc 0": "-ERR unknown command 'fcall': Drover has no functions", "HSET a b c": "no hashes",
+		"FCALL abc 0": "-ERR unknown command 'fcall': Drover has no functions", "SETBIT a 1 1": "no bitmaps",
 		"NOSUCH": "-ERR unknown command 'nosuch'\r\n", "CLUSTER SLOTS": "cluster",
 	} {
 		c.send(line)

@@ -7,26 +7,18 @@ import (
 
 // leftOut lists the commands of Redis's features that Drover does not have, by the reason that a client is given.
 var leftOut = map[string]string{
-	"Drover has no functions; use EVAL":   "fcall fcall_ro function",
-	"Drover has no publish and subscribe": "publish subscribe unsubscribe psubscribe punsubscribe spublish ssubscribe sunsubscribe pubsub",
+	"Drover has no functions; use EVAL":                       "fcall fcall_ro function",
+	"Drover has no shard channels; use PUBLISH and SUBSCRIBE": "spublish ssubscribe sunsubscribe",
 
-	"Drover stores only strings, and has no hashes": "hset hsetnx hmset hget hmget hgetall hdel hexists hincrby hincrbyfloat hkeys hvals hlen hstrlen hscan hrandfield " +
-		"hgetdel hgetex hsetex hexpire hpexpire httl hpttl hpersist",
-	"Drover stores only strings, and has no lists": "lpush rpush lpushx rpushx lpop rpop lmpop blpop brpop blmpop lmove blmove rpoplpush brpoplpush " +
-		"lrange llen lindex linsert lpos lrem lset ltrim sort",
-	"Drover stores only strings, and has no sets": "sadd srem smembers sismember smismember scard spop srandmember smove sscan " +
-		"sdiff sdiffstore sinter sintercard sinterstore sunion sunionstore",
-	"Drover stores only strings, and has no sorted sets": "zadd zrem zcard zcount zincrby zscore zmscore zrank zrevrank zscan zpopmin zpopmax bzpopmin bzpopmax " +
-		"zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zremrangebyscore zremrangebyrank zremrangebylex " +
-		"zunion zunionstore zinter zinterstore zdiff geoadd geodist geopos geosearch",
-	"Drover stores only strings, and has no streams":                 "xadd xread xreadgroup xrange xrevrange xlen xack xdel xtrim xgroup xinfo xpending xclaim xautoclaim",
-	"Drover stores only strings, and has no bitmaps or HyperLogLogs": "setbit getbit bitcount bitpos bitop bitfield pfadd pfcount pfmerge",
+	"Drover has no expiry of fields":           "hgetex hsetex hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist",
+	"Drover's streams have no consumer groups": "xreadgroup xack xackdel xgroup xpending xclaim xautoclaim",
+	"Drover has no geospatial indexes":         "geoadd geodist geopos geosearch geohash georadius georadius_ro georadiusbymember georadiusbymember_ro geosearchstore",
+	"Drover has no bitmaps or HyperLogLogs":    "setbit getbit bitcount bitpos bitop bitfield pfadd pfcount pfmerge",
 
-	"Drover lacks this command of Redis": "acl asking bgrewriteaof bgsave bitfield_ro blmovem bzmpop copy debug delex digest dump failover geohash georadius georadius_ro " +
-		"georadiusbymember georadiusbymember_ro geosearchstore hexpireat hexpiretime hpexpireat hpexpiretime increx lastsave latency lcs lmovem lolwut memory migrate module monitor move msetex " +
+	"Drover lacks this command of Redis": "acl asking bgrewriteaof bgsave bitfield_ro blmovem copy debug delex digest dump failover " +
+		"hgetdel increx lastsave latency lcs lmovem lolwut memory migrate module monitor move msetex " +
 		"object pfdebug pfselftest psync randomkey readonly readwrite replconf replicaof reset restore restore-asking role save sdiffcard setrange shutdown slaveof slowlog " +
-		"sort_ro substr sunioncard swapdb sync touch vadd vcard vdim vemb vgetattr vinfo vismember vlinks vrandmember vrange vrem vsetattr vsim wait waitaof xackdel xdelex xsetid " +
-		"zdiffstore zintercard zlexcount zmpop zrandmember zrangestore zrevrangebylex",
+		"sort sort_ro substr sunioncard swapdb sync touch vadd vcard vdim vemb vgetattr vinfo vismember vlinks vrandmember vrange vrem vsetattr vsim wait waitaof xdelex xinfo xsetid",
 }
 
 var whyLeftOut = func() map[string]string {

@@ -142,7 +142,9 @@ func cutPair(page []byte) (key, pair, rest []byte) {
 	n, rest, _ := cutLength(page, '$')
 	key = rest[:n]
 	line, rest, _ := bytes.Cut(rest[n+len("\r\n$"):], []byte("\r\n")) // A value can be too long for cutLength.
-	n, _ = parseLength(line)
-	rest = rest[n+len("\r\n"):]
+	if isNil := len(line) == 0 || line[0] == '-'; !isNil {
+		n, _ = parseLength(line)
+		rest = rest[n+len("\r\n"):]
+	}
 	return key, page[:len(page)-len(rest)], rest
 }

@@ -58,7 +58,7 @@ func TestRangesInReverseAreComparedDownToTheirLastKeys(t *testing.T) {
 	found := func(end string, limit int, keys string) *finding {
 		s := scan{end: []byte(end), limit: limit, read: len(keys), reverse: true}
 		for _, key := range []byte(keys) {
-			s.pages = append(s.pages, nil, encodePage([]wire.Pair{{Key: []byte{key}, Value: make([]byte, wire.MaxValueBytes)}}))
+			s.pages = append(s.pages, nil, encodePage([]wire.Pair{{Key: []byte{key}, Value: make([]byte, wire.MaxValueBytes)}}, false))
 		}
 		return s.finding()
 	}

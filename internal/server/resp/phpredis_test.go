@@ -38,9 +38,11 @@ func TestPhpredisThrowsAtAFailedScanAndStaysInStep(t *testing.T) {
 		c.wantPhpredisToThrow("ERR invalid cursor", append([]string{"SCAN", "7"}, options...)...)
 		c.wantPhpredisToThrow("TRYAGAIN: ", append([]string{"SCAN", fmt.Sprint(silentCursor)}, options...)...)
 		for _, name := range []string{"HSCAN", "SSCAN", "ZSCAN"} {
-			c.wantPhpredisToThrow("ERR unknown command", append([]string{name, "key", "0"}, options...)...)
+			c.wantPhpredisToThrow(errLongKey, append([]string{name, strings.Repeat("k", 5000), "0"}, options...)...)
 		}
 	}
+	c.script("SET text v => OK")
+	c.wantPhpredisToThrow("WRONGTYPE", "HSCAN", "text", "0")
 	c.script("SELECT 1 => -ERR")
 	c.wantPhpredisToThrow(errOtherDB, "SCAN", "0")
 	c.script("GET a => -ERR\nSELECT 0 => OK\nGET a => nil")
@@ -60,7 +62,7 @@ func TestOtherClientsGetAnOrdinaryErrorForAFailedScan(t *testing.T) {
 		{"scan 7 COUNT 10 MATCH * => -ERR"},
 		{"SCAN 7 count 10 match * => -ERR"},
 		{"SCAN x => -ERR", "SCAN -1 => -ERR", "SCAN 0 COUNT 0 => -ERR", "SCAN => -ERR"},
-		{"hscan key 0 => -ERR", "HSCAN key 0 MATCH a* COUNT 10 => -ERR", "HSCAN key => -ERR"},
+		{"SET key v => OK", "hscan key 0 => -WRONGTYPE", "HSCAN key 0 MATCH a* COUNT 10 => -WRONGTYPE", "HSCAN key => -ERR"},
 		{"SCAN 7 COUNT 10 MATCH * => -ERR\nPING => PONG"},
 		{"MULTI => OK", "SCAN 7 => -ERR", "DISCARD => OK"},
 		{"COMMAND DOCS => []", "SCAN 7 => -ERR"},

@@ -32,7 +32,7 @@ const (
 	multiOfPhpredis
 )
 
-// scanCursorAt has the commands whose errors phpredis misreads, and which argument is their cursor. Drover has only the first.
+// scanCursorAt has the commands whose errors phpredis misreads, and which argument is their cursor.
 var scanCursorAt = map[string]int{"SCAN": 1, "HSCAN": 2, "SSCAN": 2, "ZSCAN": 2}
 
 // quirkOfName is for a command of which only the name is known, as it was spelled.

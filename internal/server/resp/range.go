@@ -23,6 +23,7 @@ type scan struct {
 	only       *ranges.Spans // Unless it is nil, pipeline.call passes over all other keys.
 
 	pattern pattern // Picks the keys that SCAN and KEYS return.
+	ofType  string  // And if it is not empty, only those of which TYPE says this.
 	cursor  uint64  // The cursor that SCAN was given, and once it has finished, the one that it returns.
 
 	read  int      // Keys so far.
@@ -91,7 +92,8 @@ func (p *pipeline) startPage(c *command, from []byte) {
 	s := c.scan
 	p.server.Backend.StartFor(p.party(), s.pageFrom(from), c.timeLeft(), func(r wire.Response, err error) {
 		// Until the scan finishes, only its one outstanding request touches these.
-		page := encodePage(r.Pairs)
+		r.HidePages(s.reverse)
+		page := encodePage(r.Pairs, c.resp3)
 		s.pages, s.read, s.items = append(s.pages, page), s.read+len(r.Pairs), s.items+2*len(r.Pairs)
 		p.mu.Lock()
 		more := c.note(&r, err) && p.makeRoom(c, len(page)) && s.read < s.limit && s.goesOn(&r)

@@ -19,7 +19,7 @@ func startRedis(t *testing.T) *client {
 		t.Skip("redis-server is not installed")
 	}
 	dir := t.TempDir()
-	server := exec.Command("redis-server", "--port", "0", "--unixsocket", "s", "--save", "", "--dir", dir)
+	server := exec.Command("redis-server", "--port", "0", "--unixsocket", filepath.Join(dir, "s"), "--save", "", "--dir", dir)
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}

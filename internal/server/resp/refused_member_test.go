@@ -16,7 +16,7 @@ func TestPhpredis6GetsQueuedForWhatRedisWouldQueue(t *testing.T) {
 	longest := strings.Repeat("v", wire.MaxValueBytes)
 	c := open(t, nil).dial()
 	for why, members := range map[string][]string{
-		"has no hashes":     {encode("HSET", "h", "f", "v")},
+		"has no bitmaps":    {encode("SETBIT", "h", "1", "1")},
 		"'setrange'":        {encode("SETRANGE", "s", "0", "v")},
 		"'json.set'":        {encode("JSON.SET", "j", "$", "1")},
 		"'keys' cannot be":  {encode("KEYS", "*")},
@@ -36,7 +36,7 @@ func TestPhpredis6GetsQueuedForWhatRedisWouldQueue(t *testing.T) {
 
 func TestAMissingCommandThatFindsNoMemoryGetsQueued(t *testing.T) {
 	c := open(t, func(d *frontend) { d.Quota = withBytes(1) }).dial()
-	c.sendRaw(encode("MULTI") + encode("HSET", "h", "f", strings.Repeat("v", 1<<19), "g", "w") + encode("EXEC"))
+	c.sendRaw(encode("MULTI") + encode("PFADD", "h", "f", strings.Repeat("v", 1<<19), "g", "w") + encode("EXEC"))
 	c.expect("OK", "QUEUED", "-TRYAGAIN")
 }
 
@@ -52,10 +52,10 @@ func TestAPipelineThatComesByteByByteGetsQueuedToo(t *testing.T) {
 }
 
 func TestOtherClientsLearnAtOnceWhichCommandIsRefused(t *testing.T) {
-	c, hset := open(t, nil).dial(), encode("HSET", "h", "f", "v")
-	c.sendRaw(encode("multi") + hset + encode("exec"))
+	c, setbit := open(t, nil).dial(), encode("SETBIT", "h", "1", "1")
+	c.sendRaw(encode("multi") + setbit + encode("exec"))
 	c.expect("OK", "-ERR", "-EXECABORT")
-	for _, step := range [][2]string{{encode("MULTI"), "OK"}, {hset, "-ERR"}, {encode("SET", "a", strings.Repeat("v", 2<<20)), "-ERR"}, {encode("EXEC"), "-EXECABORT"}} {
+	for _, step := range [][2]string{{encode("MULTI"), "OK"}, {setbit, "-ERR"}, {encode("SET", "a", strings.Repeat("v", 2<<20)), "-ERR"}, {encode("EXEC"), "-EXECABORT"}} {
 		c.sendRaw(step[0])
 		c.expect(step[1])
 	}

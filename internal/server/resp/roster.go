@@ -27,6 +27,8 @@ type listing struct {
 	opened        clock.Time
 	active        atomic.Int64           // When it last sent a command, as a time since opened.
 	name          atomic.Pointer[[]byte] // Never nil.
+
+	channels, patterns atomic.Int64 // Those to which it has subscribed.
 }
 
 func (r *roster) add(id int64, socket net.Conn) *listing {
@@ -66,8 +68,15 @@ func (l *listing) appendLine(b []byte, now clock.Time) []byte {
 		b = append(b, c)
 	}
 	age := now.Sub(l.opened)
-	return fmt.Appendf(b, " age=%d idle=%d flags=N db=0 sub=0 psub=0 ssub=0\n", age/time.Second, max(age-time.Duration(l.active.Load()), 0)/time.Second)
+	b = fmt.Appendf(b, " age=%d idle=%d", age/time.Second, max(age-time.Duration(l.active.Load()), 0)/time.Second)
+	flags := "N"
+	if l.listens() {
+		flags = "P"
+	}
+	return fmt.Appendf(b, " flags=%s db=0 sub=%d psub=%d ssub=0\n", flags, l.channels.Load(), l.patterns.Load())
 }
+
+func (l *listing) listens() bool { return l.channels.Load()+l.patterns.Load() > 0 }
 
 // listClients is CLIENT LIST. One that may not write all keys learns nothing of the others.
 func (c *conn) listClients(args [][]byte) *command {
@@ -76,9 +85,11 @@ func (c *conn) listClients(args [][]byte) *command {
 		list = c.server.roster.all()
 	}
 	switch {
-	case len(args) == 0, len(args) == 2 && is(args[0], "TYPE") && is(args[1], "NORMAL"):
+	case len(args) == 0:
+	case len(args) == 2 && is(args[0], "TYPE") && (is(args[1], "NORMAL") || is(args[1], "PUBSUB")):
+		list = slices.DeleteFunc(list, func(l *listing) bool { return l.listens() != is(args[1], "PUBSUB") })
 	case len(args) == 2 && is(args[0], "TYPE"):
-		if !is(args[1], "MASTER") && !is(args[1], "REPLICA") && !is(args[1], "SLAVE") && !is(args[1], "PUBSUB") {
+		if !is(args[1], "MASTER") && !is(args[1], "REPLICA") && !is(args[1], "SLAVE") {
 			return refusing("ERR Unknown client type")
 		}
 		list = nil

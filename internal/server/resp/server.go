@@ -117,6 +117,8 @@ type server struct {
 	pauses   *pauseWatch
 	unstored *unstored
 	roster   roster
+	blocked  *blocked
+	hub      *hub
 
 	// matching holds a token for each costly page of keys that is being matched. Those may have a quarter of the cores.
 	matching chan struct{}
@@ -146,11 +148,13 @@ func newServer(cfg Config) *server {
 	if cfg.StopBy == nil {
 		cfg.StopBy = time.Now
 	}
-	return &server{
+	s := &server{
 		Config: cfg, pauses: newPauseWatch(), matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), counting: make(chan struct{}, countingTurns),
 		unstored: newUnstored(), roster: roster{listings: map[int64]*listing{}},
 		limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour},
 	}
+	s.blocked, s.hub = &blocked{server: s, pollers: map[string]*poller{}}, newHub(s)
+	return s
 }
 
 func (s *server) serve(ctx context.Context, l net.Listener) error {

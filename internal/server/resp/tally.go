@@ -17,7 +17,7 @@ type Replies struct {
 
 // Errors returns the words with which an error reply may begin.
 func Errors() []string {
-	return []string{tryAgain, unknown, "ERR", "EXECABORT", "NOAUTH", "NOPERM", "NOPROTO", "NOSCRIPT", "WRONGPASS"}
+	return []string{tryAgain, unknown, "ERR", "EXECABORT", "NOAUTH", "NOPERM", "NOPROTO", "NOSCRIPT", "WRONGPASS", "WRONGTYPE"}
 }
 
 // A Kind says what a command asked of the cluster.

@@ -45,7 +45,7 @@ var spansKeys = []string{"range", "scan", "keys", "dbsize", "delrange", "flushdb
 // queue takes a command that its client may send, and that has the right number of arguments.
 func (c *conn) queue(v *verb, args [][]byte) *command {
 	switch t := c.transaction; {
-	case slices.Contains(spansKeys, v.name) || v.name == "script":
+	case slices.Contains(spansKeys, v.name) || slices.Contains(subscribing, v.name) || v.name == "script" || v.name == "pubsub":
 		return refusingUnlikeRedis(fmt.Sprintf("ERR '%s' cannot be part of a transaction", v.name))
 	case v.name == "client" && is(args[0], "LIST"): // EXEC would make all of their long replies at once.
 		return refusingUnlikeRedis("ERR 'client list' cannot be part of a transaction")

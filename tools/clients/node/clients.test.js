@@ -47,7 +47,9 @@ test("ioredis", async (t) => {
   const replies = await client.pipeline().setex("ioredis:a", 3600, "1").incrby("ioredis:a", 4).persist("ioredis:a").ttl("ioredis:a").exec();
   assert.deepEqual(replies, [[null, "OK"], [null, 5], [null, 1], [null, -1]]);
   assert.deepEqual(await client.multi().get("ioredis:a").incr("ioredis:z").exec(), [[null, "5"], [null, 1]]);
-  await assert.rejects(client.hset("ioredis:h", "f", "v"), /no hashes/);
+  assert.equal(await client.hset("ioredis:h", "f", "v"), 1);
+  assert.deepEqual(await client.hgetall("ioredis:h"), { f: "v" });
+  await assert.rejects(client.setbit("ioredis:bits", 1, 1), /no bitmaps/);
   assert.equal(await client.get("ioredis:a"), "5");
 
   const keys = numbered("ioredis:scan:");

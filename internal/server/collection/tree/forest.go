@@ -136,6 +136,35 @@ func (f *Forest) Replace(name []byte, kind Kind) *Tree {
 	return t
 }
 
+// Copy reads all of t, and has it saved under another key too, with a new ID. That key keeps its deadline. The run must not use t again.
+func (f *Forest) Copy(t *Tree, name []byte) {
+	twin := &Tree{forest: f, name: name, head: Head{Kind: t.head.Kind, note: t.head.note}, root: t.root}
+	twin.admit(nil, nil)
+	t.detach(t.root)
+	t.replaced = true
+	f.byName[string(name)], f.trees = twin, append(f.trees, twin)
+}
+
+// detach makes p and all below it pages that have never been saved.
+func (t *Tree) detach(p *page) {
+	p.changed = true
+	for i := 0; i < len(p.entries) && p.level > 0; i++ {
+		t.detach(t.child(p, i))
+		p.entries[i].number = 0
+	}
+}
+
+// Glance returns what a head shows by itself: its kind, how many entries its tree has, and its note. The kind is zero unless it is a sound head.
+func Glance(value []byte) (kind Kind, entries int, note []byte) {
+	head, r, err := cutHead(value)
+	if err != nil {
+		return 0, 0, nil
+	} else if root := readPage(r, head); root != nil {
+		return head.Kind, root.count(), head.note
+	}
+	return 0, 0, nil
+}
+
 func (t *Tree) read(r *codec.Reader) *page {
 	p := readPage(r, t.head)
 	if p == nil {

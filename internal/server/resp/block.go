@@ -1,0 +1,287 @@
+package resp
+
+import (
+	"bytes"
+	"container/list"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/server/collection"
+)
+
+// A command blocks in its connection's reader, and nowhere else. It runs as it would within MULTI, and while that finds nothing, waits until
+// a poll of its keys shows that it is worth running again. A poll looks at what is there, not at what has changed, so no wake-up can be lost.
+
+const (
+	// A key is polled after firstPollGap, and then ever less often, down to once in lastPollGap. A node makes about one poll in pollSpacing at most.
+	firstPollGap, lastPollGap, pollSpacing = time.Millisecond, 20 * time.Millisecond, time.Second / 5000
+
+	// The socket is asked whether the client has left just before each run, and so often during one, and between two.
+	lookDuringRun, lookBetweenRuns = time.Millisecond, 100 * time.Millisecond
+
+	// claimBytes is about what the node keeps for each key of a blocked command, besides a copy of that.
+	claimBytes = 512
+)
+
+// block carries out a command that may wait. Each run goes through the pipeline, which writes its reply unless that is nil.
+func (c *conn) block(cmd *command, wait *collection.Wait) *command {
+	p, began := c.pipe, time.Now()
+	p.await(func() bool { return p.first == nil })
+	if err := wait.Pin(c.readKey); err != nil {
+		return refusing(tryAgain + " " + router.Reason(err))
+	}
+	bytes := 0
+	for _, key := range wait.Keys {
+		bytes += claimBytes + len(key)
+	}
+	if !p.reserve(bytes, true) {
+		c.dropKeysOf(cmd.atom.call)
+		return refusing(string(errNoMemory))
+	}
+	c.reserved += bytes
+	if last := c.runBlocked(cmd); last != nil {
+		return last
+	}
+	w := c.server.blocked.add(wait)
+	defer c.server.blocked.remove(w)
+	var timeout <-chan time.Time
+	if wait.Timeout > 0 {
+		timeout = time.After(wait.Timeout - time.Since(began))
+	}
+	for c.awaitWaking(w, timeout) {
+		if last := c.runBlocked(cmd); last != nil {
+			return last
+		}
+		c.server.blocked.rest(w)
+	}
+	return replying(appendNilArray(nil, c.resp3))
+}
+
+// readKey has the reader wait for a value.
+func (c *conn) readKey(key []byte) ([]byte, error) {
+	c.pipe.pause()
+	defer c.pipe.resume()
+	return c.server.get(key)
+}
+
+// runBlocked runs the command once. It returns nil if that has found nothing, and otherwise what is left to be submitted.
+func (c *conn) runBlocked(cmd *command) *command {
+	p := c.pipe
+	c.recheckPassword()
+	if c.access < cmd.atom.call.verb.access {
+		return refusing(string(c.notLoggedIn()))
+	}
+	if c.mustUnblock() { // It ends as an idle connection would, so its library sends the command again on the next.
+		p.stopSending(clientHasLeft)
+		c.quitting = true
+		return replying(nil)
+	}
+	run := cmd.atom.call.verb.buildChecked(c, cmd.atom.call.args) // Its rights may have changed.
+	if run.atom != nil {
+		run = c.sendAtOnce(run)
+	}
+	if run.atom == nil {
+		return run
+	}
+	run.resp3, run.atom.hidesNil = c.resp3, true
+	defer p.lookClosely()()
+	p.submit(run)
+	p.await(func() bool { return run.finished })
+	if run.errorText() == "" && run.text == nil {
+		return nil
+	}
+	return replying(nil)
+}
+
+func (c *conn) mustUnblock() bool {
+	c.pipe.mu.Lock()
+	defer c.pipe.mu.Unlock()
+	return c.pipe.closing() || c.leaving()
+}
+
+// lookClosely keeps a run from being sent, or sent again, once its client has closed. The lookout would allow it half a second.
+func (p *pipeline) lookClosely() (stop func()) {
+	var stopped atomic.Bool
+	var look func()
+	look = func() {
+		switch {
+		case stopped.Load():
+		case p.tcp != nil && p.tcp.PeerClosed():
+			p.stopSending(clientHasLeft)
+		default:
+			time.AfterFunc(lookDuringRun, look)
+		}
+	}
+	first := time.AfterFunc(lookDuringRun, look)
+	return func() {
+		stopped.Store(true)
+		first.Stop()
+	}
+}
+
+// awaitWaking returns false once the time is up. It also returns if the connection is to end, which the next run then sees to.
+func (c *conn) awaitWaking(w *waiter, timeout <-chan time.Time) (woken bool) {
+	c.pipe.pause()
+	defer c.pipe.resume()
+	looks := time.NewTicker(lookBetweenRuns)
+	defer looks.Stop()
+	for {
+		select {
+		case <-timeout:
+			return false
+		case <-w.wake:
+			return true
+		case <-c.ctx.Done():
+			return true
+		case <-looks.C:
+			if c.mustUnblock() {
+				return true
+			}
+		}
+	}
+}
+
+// setReply takes that of a program.
+func (c *command) setReply(text []byte) {
+	isNil := func() bool { return slices.Contains([]string{nilReply, nilReply3, "*-1\r\n"}, string(text)) }
+	if !c.atom.hidesNil || !isNil() {
+		c.text = bytes.Clone(text)
+	}
+}
+
+// blocked has a node's commands that wait. It is safe for concurrent use, and takes no pipeline's lock.
+type blocked struct {
+	server *server
+	count  atomic.Int64 // Of pollers.
+
+	mu      sync.Mutex
+	pollers map[string]*poller
+}
+
+// A poller watches one key for all who wait for it.
+type poller struct {
+	key    string
+	claims list.List // Of *claim, the oldest first.
+	timer  *time.Timer
+	gap    time.Duration
+
+	polling, again bool // A poll is under way, and another is to follow at once.
+}
+
+type waiter struct {
+	wake   chan struct{}
+	takes  bool
+	claims []*claim
+	woken  *poller // By which, until it has run.
+}
+
+type claim struct {
+	collection.Claim
+	waiter *waiter
+	poller *poller
+	place  *list.Element
+}
+
+func (b *blocked) add(wait *collection.Wait) *waiter {
+	w := &waiter{wake: make(chan struct{}, 1), takes: wait.Takes()}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i, wanted := range wait.Claims() {
+		p := b.pollers[string(wait.Keys[i])]
+		if p == nil {
+			p = &poller{key: string(wait.Keys[i]), gap: firstPollGap}
+			b.pollers[p.key] = p
+			b.count.Add(1)
+			p.timer = time.AfterFunc(b.stretched(p.gap), func() { b.poll(p) })
+		}
+		c := &claim{Claim: wanted, waiter: w, poller: p}
+		c.place, w.claims = p.claims.PushBack(c), append(w.claims, c)
+	}
+	return w
+}
+
+func (b *blocked) remove(w *waiter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, c := range w.claims {
+		p := c.poller
+		p.claims.Remove(c.place)
+		if p.claims.Len() == 0 {
+			p.timer.Stop()
+			delete(b.pollers, p.key)
+			b.count.Add(-1)
+		}
+	}
+}
+
+// rest follows a run that has found nothing. The waiter keeps its places.
+func (b *blocked) rest(w *waiter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w.woken = nil
+}
+
+// stretched returns gap, or a longer one if the node has many keys to poll.
+func (b *blocked) stretched(gap time.Duration) time.Duration {
+	round := time.Duration(b.count.Load()) * pollSpacing
+	return max(gap, round/2+rand.N(round+1))
+}
+
+// wrote has the keys polled at once. Other nodes' writes wait for the next poll.
+func (b *blocked) wrote(keys [][]byte) {
+	if b.count.Load() == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, key := range keys {
+		if p := b.pollers[string(key)]; p != nil && p.polling {
+			p.again = true
+		} else if p != nil {
+			p.timer.Reset(0)
+		}
+	}
+}
+
+func (b *blocked) poll(p *poller) {
+	b.mu.Lock()
+	begins := !p.polling && p.claims.Len() > 0
+	p.polling = p.polling || begins
+	b.mu.Unlock()
+	if begins { // One that fails shows nothing, and the commands go on waiting.
+		b.server.Backend.StartFor(0, wire.Request{Op: wire.Get, Key: []byte(p.key)}, b.server.budget, func(r wire.Response, _ error) {
+			b.polled(p, collection.Look(r.Value))
+		})
+	}
+}
+
+// polled wakes as many as there is something for, the oldest first.
+func (b *blocked) polled(p *poller, stock collection.Stock) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	p.gap = min(2*p.gap, lastPollGap)
+	for place := p.claims.Front(); place != nil && stock != (collection.Stock{}); place = place.Next() {
+		c := place.Value.(*claim)
+		w := c.waiter
+		if w.woken == nil && c.Tries(stock) {
+			w.woken, p.gap = p, firstPollGap
+			w.wake <- struct{}{}
+		}
+		if w.woken == p && w.takes {
+			stock.Count--
+		}
+	}
+	gap := b.stretched(p.gap)
+	if p.again {
+		gap = 0
+	}
+	p.polling, p.again = false, false
+	if p.claims.Len() > 0 {
+		p.timer.Reset(gap)
+	}
+}

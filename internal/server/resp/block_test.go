@@ -1,0 +1,180 @@
+package resp
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+// twoNodes returns frontends with the same keys, so that one learns of the other's writes only by its polls.
+func twoNodes(t *testing.T) (one, other *frontend) {
+	one = open(t, nil)
+	return one, open(t, func(d *frontend) { d.fake, d.Backend, d.Cluster = one.fake, one.fake, one.fake })
+}
+
+func TestBlockedCommandsAreServedOldestFirst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, other := twoNodes(t)
+		var waiters []*client
+		for _, line := range []string{"BLPOP none q 0", "BRPOPLPUSH q done 0", "BLMPOP 0 1 q LEFT", "BZPOPMIN q z 0"} {
+			c := d.dial()
+			c.send("PING", line, "PING")
+			c.expect("PONG")
+			waiters = append(waiters, c)
+			time.Sleep(time.Second)
+		}
+		pusher := other.dial()
+		for i, want := range []string{"['q' 'job']", "'job'", "['q' ['job']]"} {
+			began := time.Now()
+			pusher.script("RPUSH q job => 1")
+			waiters[i].expect(want, "PONG")
+			if took := time.Since(began); took > lastPollGap {
+				t.Errorf("waiter %d took %v", i, took)
+			}
+		}
+		pusher.script("ZADD z 2 m => 1")
+		waiters[3].expect("['z' 'm' '2']", "PONG")
+		pusher.script("LRANGE done 0 -1 => ['job']\nEXISTS q z => 0")
+		if n := d.blocked.count.Load(); n != 0 {
+			t.Errorf("%d keys are still polled", n)
+		}
+	})
+}
+
+func TestABlockedCommandEndsAtItsTimeout(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, began := open(t, nil).dial(), time.Now()
+		c.script("BLPOP q 1.5 => nil\nBLMOVE q r LEFT LEFT 0.5 => nil\nXREAD BLOCK 1000 STREAMS s $ => nil")
+		if took := time.Since(began); took.Truncate(moment) != 3*time.Second {
+			t.Errorf("they took %v", took)
+		}
+		c.script(`SET text 1 => OK
+			BLPOP text 0 => -WRONGTYPE
+			BLPOP q -1 => -ERR
+			XREAD BLOCK 0 STREAMS s => -ERR
+			MULTI => OK
+			BLPOP q 0 => QUEUED
+			EXEC => [nil]
+			EVAL return(redis.call('blpop','q',0)) 0 => nil`)
+	})
+}
+
+func TestAllWhoWaitForAStreamGetItsNextEntry(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, other := twoNodes(t)
+		writer, first, second, later := other.dial(), d.dial(), d.dial(), d.dial()
+		writer.script("XADD s 1 f old => '1-0'")
+		first.send("XREAD BLOCK 0 STREAMS s $")
+		second.send("XREAD COUNT 5 BLOCK 0 STREAMS none s 0 1")
+		later.send("XREAD BLOCK 0 STREAMS s 2")
+		time.Sleep(time.Second)
+		writer.script("XADD s 2 f new => '2-0'")
+		first.expect("[['s' [['2-0' ['f' 'new']]]]]")
+		second.expect("[['s' [['2-0' ['f' 'new']]]]]")
+		time.Sleep(time.Second)
+		writer.script("XADD s 3 f last => '3-0'")
+		later.expect("[['s' [['3-0' ['f' 'last']]]]]")
+	})
+}
+
+func TestNoPopRunsForAClientThatHasLeft(t *testing.T) {
+	for _, before := range []time.Duration{0, time.Millisecond, time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			d := open(t, nil)
+			gone, stays, pusher := d.dial(), d.dial(), d.dial()
+			gone.send("BLPOP q 0", "RPOP q")
+			time.Sleep(time.Second)
+			stays.send("BLPOP q 0")
+			time.Sleep(time.Second)
+			gone.Close()
+			time.Sleep(before)
+			pusher.script("RPUSH q a b => 2")
+			stays.expect("['q' 'a']")
+			time.Sleep(time.Second)
+			pusher.script("LRANGE q 0 -1 => ['b']")
+		})
+	}
+}
+
+func TestAPopIsNotSentAgainOnceItsClientHasLeft(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var sent atomic.Int64
+		c := openRouted(t, func(call *transport.Call) {
+			if call.Request.Op == wire.Evaluate {
+				sent.Add(1)
+			}
+			call.Answer(wire.Response{Code: wire.NotLeader})
+		}).dial()
+		c.send("BLPOP q 0")
+		time.Sleep(leastTimeout / 10)
+		c.Close()
+		time.Sleep(2 * lookDuringRun)
+		before := sent.Load()
+		time.Sleep(5 * time.Second)
+		if before == 0 || sent.Load() != before {
+			t.Errorf("it was sent %d times before the close, and %d in all", before, sent.Load())
+		}
+	})
+}
+
+func TestAShutdownClosesThoseWhoWaitOrListen(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := open(t, func(d *frontend) { d.idle = 5 * time.Second })
+		blocked, listener := d.dial(), d.dial()
+		blocked.send("BLPOP q 0")
+		listener.script("SUBSCRIBE news => ['subscribe' 'news' 1]")
+		time.Sleep(2 * d.idle)
+		d.dial().script("PUBLISH news late => 1")
+		listener.expect("['message' 'news' 'late']")
+		d.stop()
+		blocked.expect("closed")
+		listener.expect("closed")
+	})
+}
+
+func TestManyBlockedKeysArePolledWithinABudget(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var polls atomic.Int64
+		d := open(t, func(d *frontend) {
+			d.fake.before = func(wire.Request, time.Duration) error { polls.Add(1); return nil }
+		})
+		args := []string{"BLPOP"}
+		for i := range 2000 {
+			args = append(args, "q"+string(rune(i+'a')))
+		}
+		d.dial().sendRaw(encode(append(args, "0")...))
+		time.Sleep(time.Second)
+		polls.Store(0)
+		time.Sleep(2 * time.Second)
+		if n := polls.Load(); n < 8000 || n > 11000 {
+			t.Errorf("there were %d polls in two seconds", n)
+		}
+	})
+}
+
+func TestCollectionsWaitForTheUpgrade(t *testing.T) {
+	var flagged atomic.Bool
+	c := open(t, func(d *frontend) {
+		d.fake.version = version.Previous
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			flagged.CompareAndSwap(false, req.Options.Has(wire.IfString))
+			return nil
+		}
+	}).dial()
+	for _, line := range []string{"HSET h f v", "LLEN l", "BLPOP l 0", "PUBLISH c m", "SUBSCRIBE c", "EVAL return(redis.call('sadd','s',1)) 0", "EVAL return(redis.call('publish','c',1)) 0"} {
+		c.send(line)
+		if got, _ := c.in.ReadString('\n'); !strings.Contains(got, "drover upgrade finish") {
+			t.Errorf("%s => %q", line, got)
+		}
+	}
+	c.script("INCR n => 1\nGETSET n 2 => '1'\nMULTI => OK\nTYPE n => QUEUED\nINCR n => QUEUED\nEXEC => [string 3]\nDBSIZE => 1")
+	if flagged.Load() {
+		t.Error("a request had a flag that the previous release does not know")
+	}
+}

@@ -1,0 +1,134 @@
+package resp
+
+import (
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+func TestSubscribersGetTheBytesThatRedisSends(t *testing.T) {
+	redis := startRedis(t)
+	for _, protocol := range []string{"2", "3"} {
+		d := open(t, nil)
+		got, want := converse(d.dial(), d.dial(), protocol), converse(redis.another(), redis, protocol)
+		if got != want {
+			t.Errorf("in RESP%s it sent\n%q\nand Redis\n%q", protocol, got, want)
+		}
+	}
+}
+
+func (c *client) another() *client {
+	socket, err := net.Dial("unix", c.RemoteAddr().String())
+	if err != nil {
+		c.Fatal(err)
+	}
+	return newClient(c.TB, socket)
+}
+
+// converse returns all that a subscriber gets.
+func converse(listener, publisher *client, protocol string) string {
+	listener.send("HELLO " + protocol)
+	listener.reply()
+	var got strings.Builder
+	upTo := func(end string) {
+		for !strings.HasSuffix(got.String(), end) {
+			line, err := listener.in.ReadString('\n')
+			if err != nil {
+				listener.Fatalf("%v behind %q", err, got.String())
+			}
+			got.WriteString(line)
+		}
+	}
+	publisher.script("PUBLISH a early => 0")
+	listener.send("UNSUBSCRIBE", "SUBSCRIBE a b a", "PSUBSCRIBE a* [x]", "PUNSUBSCRIBE none", "GET k", "PING", "PING first")
+	upTo("first\r\n")
+	publisher.script(`PUBLISH a 1 => 2
+		PUBLISH nobody 2 => 0
+		MULTI => OK
+		PUBLISH x 3 => QUEUED
+		PUBLISH b 4 => QUEUED
+		EXEC => [1 1]
+		EVAL redis.call([[publish]],[[ab]],5) 0 => nil
+		PUBSUB NUMSUB a c => ['a' 1 'c' 0]
+		PUBSUB NUMPAT => 2
+		PUBSUB CHANNELS b* => ['b']`)
+	listener.send("UNSUBSCRIBE b a", "PUNSUBSCRIBE a*", "PUNSUBSCRIBE", "GET k", "PING last")
+	upTo("last\r\n")
+	return got.String()
+}
+
+func TestMessagesReachAnotherNodeInOrder(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, other := twoNodes(t)
+		listener, publisher := d.dial(), other.dial()
+		listener.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
+		publisher.script("PUBLISH c 1 => 0\nPUBLISH c 2 => 0\nPUBLISH c 3 => 0\nKEYS * => []\nDBSIZE => 0\nDELRANGE a z => 0")
+		listener.expect("['message' 'c' '1']", "['message' 'c' '2']", "['message' 'c' '3']")
+
+		d.fake.mu.Lock()
+		clear(d.fake.data) // As when the log has expired.
+		d.fake.mu.Unlock()
+		publisher.script("PUBLISH c 4 => 0")
+		listener.expect("['message' 'c' '4']")
+	})
+}
+
+func TestANodeThatMissesAMessageClosesItsSubscribers(t *testing.T) {
+	for _, outage := range []struct {
+		lasts   time.Duration
+		expires bool
+		want    string
+	}{{time.Second, false, "['message' 'c' 'm']"}, {time.Second, true, "closed"}, {endTTL, false, "closed"}} {
+		bubble.Test(t, func(t *testing.T) {
+			var down atomic.Bool
+			d := open(t, func(d *frontend) {
+				d.fake.before = func(req wire.Request, _ time.Duration) error {
+					if down.Load() && !req.Op.Writes() {
+						return router.ErrNotApplied
+					}
+					return nil
+				}
+			})
+			listener := d.dial()
+			listener.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
+			down.Store(true)
+			time.Sleep(moment)
+			d.dial().script("PUBLISH c m => 1\nSUBSCRIBE c => -TRYAGAIN")
+			d.fake.mu.Lock()
+			if outage.expires {
+				delete(d.fake.data, string(position{epoch: positionIn(d.fake.data[string(logEndKey)]).epoch}.nextKey()))
+			}
+			d.fake.mu.Unlock()
+			time.Sleep(outage.lasts)
+			down.Store(false)
+			listener.expect(outage.want)
+		})
+	}
+}
+
+func TestASlowSubscriberIsClosedAndHoldsUpNoOther(t *testing.T) {
+	d := open(t, nil)
+	slow, quick, publisher, message := d.dial(), d.dial(), d.dial(), strings.Repeat("m", maxMessageBytes)
+	slow.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
+	quick.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
+	for sent := 0; d.hub.receiversOf([]byte("c")) > 1; sent++ {
+		if sent > 200 || d.held() > maxPipelineBytes+8<<20 {
+			t.Fatalf("after %d messages the node holds %d bytes", sent, d.held())
+		}
+		publisher.sendRaw(encode("PUBLISH", "c", message))
+		publisher.reply()
+		quick.expect("['message' 'c' '" + message + "']")
+	}
+	if _, err := io.Copy(io.Discard, slow.in); err != nil && strings.Contains(err.Error(), "timeout") {
+		t.Errorf("the slow one is still open: %v", err)
+	}
+	publisher.sendRaw(encode("PUBLISH", "c", message+"m") + encode("SUBSCRIBE", strings.Repeat("c", maxChannelBytes+1)))
+	publisher.expect("-ERR", "-ERR")
+}
