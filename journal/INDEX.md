@@ -272,6 +272,7 @@ Written by `go run ./tools/journal`.
 - [Brief stalls restarted a voter's snapshot again and again](bugs/brief-stalls-restart-a-snapshot.md)
 - [One broken link to the planner had a sound node declared dead](bugs/broken-link-kills-a-sound-node.md)
 - [A web page could write through the plain Redis port, with a TLS hello](bugs/browser-writes-by-a-tls-hello.md)
+- [A bulk load stopped all of a node's writes](bugs/bulk-load-stops-a-node.md)
 - [A busy Redis client starved the others](bugs/busy-pipelines-starve-others.md)
 - [One busy range made thousands of quiet ones need snapshots](bugs/busy-range-costs-quiet-ones-their-log.md)
 - [A range whose log turned over during a copy was never repaired or drained](bugs/busy-range-is-never-copied.md)

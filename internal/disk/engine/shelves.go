@@ -241,12 +241,7 @@ func (s *shelves) commit(l *layer) error {
 
 // settle follows each layer's commit. It is here that writers are slowed, through the backlog, if folds do not keep up.
 func (s *shelves) settle(l *layer) {
-	const (
-		// With less than this for each shelf, a checkpoint costs more than its writes did.
-		shelfShare = 16 << 10
-		// The store takes a backlog that stands still for a stalled disk.
-		longestDelay = time.Second
-	)
+	const shelfShare = 16 << 10 // With less than this for each shelf, a checkpoint costs more than its writes did.
 	db, stats := s.db, s.noteSize()
 	if s.unsaved >= max(db.opts.MemtableBytes(), int64(stats.Shelves)*shelfShare) {
 		s.checkpointDue.Raise()
@@ -255,9 +250,7 @@ func (s *shelves) settle(l *layer) {
 		s.held.thin()
 		s.spareHeld = 4 * len(s.held.changes)
 	}
-	if delay := s.store.Delay(l.bytes); delay > 0 && !db.closing.Load() {
-		db.sleep(min(delay, longestDelay))
-	}
+	db.brake(s.store.Delay(l.bytes))
 }
 
 func (s *shelves) noteMove() {
