@@ -90,13 +90,7 @@ func printStatus(w io.Writer, s api.Status) {
 	if s.Crowded > 0 {
 		fmt.Fprintln(w, "         The loss of a zone may take those ranges down: let `drover wait` return before you stop one")
 	}
-	if s.RestoreUncertain {
-		fmt.Fprintf(w, "Restore  perhaps unfinished, of backup %s, which a recovery could not tell: if `drover restore` had succeeded, run `drover restore --dismiss`, and otherwise restore into a new cluster\n", s.Restoring)
-	} else if s.RestoreEnding {
-		fmt.Fprintf(w, "Restore  unfinished, of backup %s, which loads no more; some ranges may serve clients, and others refuse them: if `drover restore` has stopped, end it with --dismiss, which changes no key, and says if a recovery may have cost any\n", s.Restoring)
-	} else if s.Restoring != "" {
-		fmt.Fprintf(w, "Restore  unfinished, of backup %s, so clients are refused: if `drover restore` has stopped, run it again, or give it up with --dismiss\n", s.Restoring)
-	}
+	printRestores(w, s)
 	fmt.Fprintf(w, "Load     %s\n", balance)
 	for _, excuse := range s.Excused {
 		fmt.Fprintf(w, "         apart from the nodes that are %s\n", excuse)
@@ -388,5 +382,18 @@ func awaitStatus(ctx context.Context, c api.Cluster, timeout time.Duration, pend
 		if !clock.Sleep(limited, pause) {
 			return cmp.Or(ctx.Err(), fmt.Errorf("gave up after %v: %s; see `drover status` and `drover moves`", timeout, what))
 		}
+	}
+}
+
+func printRestores(w io.Writer, s api.Status) {
+	if s.RestoreUncertain {
+		fmt.Fprintf(w, "Restore  perhaps unfinished, of backup %s, which a recovery could not tell: if `drover restore` had succeeded, run `drover restore --dismiss`, and otherwise restore into a new cluster\n", s.Restoring)
+	} else if s.RestoreEnding {
+		fmt.Fprintf(w, "Restore  unfinished, of backup %s, which loads no more; some ranges may serve clients, and others refuse them: if `drover restore` has stopped, end it with --dismiss, which changes no key, and says if a recovery may have cost any\n", s.Restoring)
+	} else if s.Restoring != "" {
+		fmt.Fprintf(w, "Restore  unfinished, of backup %s, so clients are refused: if `drover restore` has stopped, run it again, or give it up with --dismiss\n", s.Restoring)
+	}
+	if s.RestoringPrefix != "" {
+		fmt.Fprintf(w, "Restore  unfinished, of a prefix of backup %s, so deleted collections keep their room: if `drover restore` has stopped, run it again, or give it up with --dismiss\n", s.RestoringPrefix)
 	}
 }

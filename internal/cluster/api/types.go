@@ -66,6 +66,8 @@ type Status struct {
 	RestoreUncertain bool `json:"restore_in_doubt,omitempty"`
 	// RestoreEnding says that it has been loaded or given up, and that some ranges may serve clients already.
 	RestoreEnding bool `json:"restore_ending,omitempty"`
+	// RestoringPrefix is Restoring for the restore of a prefix, which keeps no client out. It is empty without a planner.
+	RestoringPrefix string `json:"restoring_prefix,omitempty"`
 }
 
 // RestoreKey is where the system range keeps the record of the latest restore, as JSON. It is missing before the first.

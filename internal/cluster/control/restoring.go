@@ -15,16 +15,24 @@ import (
 // restoringTimeout is short, because the status is needed most when the system range is in trouble.
 const restoringTimeout = 250 * time.Millisecond
 
-// restoring reads the record of a restore from this node's replica of the system range, which should lead.
-func (a *Agent) restoring(ctx context.Context) membership.RestoreCopy {
+// restoring reads the records of restores from this node's replica of the system range, which should lead.
+func (a *Agent) restoring(ctx context.Context) (whole membership.RestoreCopy, ofPrefix string) {
 	ctx, cancel := context.WithTimeout(ctx, restoringTimeout)
 	defer cancel()
-	resp, err := coordinatorEnv{a}.Submit(ctx, &wire.Request{Op: wire.Get, Range: ranges.SystemRange, Key: []byte(api.RestoreKey)})
-	if err != nil {
-		return a.heldRestore(context.WithoutCancel(ctx))
+	read := func(key string) (api.RestoreRecord, error) {
+		resp, err := coordinatorEnv{a}.Submit(ctx, &wire.Request{Op: wire.Get, Range: ranges.SystemRange, Key: []byte(key)})
+		return api.DecodeRestore(resp.Value), err
 	}
-	record := api.DecodeRestore(resp.Value)
-	return membership.RestoreCopy{Backup: record.Backup, Uncertain: record.Uncertain, Gate: record.Gate}
+	prefix := make(chan string, 1)
+	go func() { // Both reads share one round of confirmation.
+		record, _ := read(api.PrefixRestoreKey)
+		prefix <- record.Backup
+	}()
+	record, err := read(api.RestoreKey)
+	if err != nil {
+		return a.heldRestore(context.WithoutCancel(ctx)), ""
+	}
+	return membership.RestoreCopy{Backup: record.Backup, Uncertain: record.Uncertain, Gate: record.Gate}, <-prefix
 }
 
 func showRestore(s *api.Status, r membership.RestoreCopy) {

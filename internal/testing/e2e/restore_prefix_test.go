@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"strings"
@@ -146,6 +147,12 @@ func TestARestoreOfAPrefixResumes(t *testing.T) {
 	want["undo/3/00007"] = "a client's"
 	c.refuses(`--into "undo/" from the backup`, "restore", "--from", s3URL, "--prefix", "g", "--into", "other/")
 	c.run("backup", "--to", s3URL+"-meanwhile")
+	eventually(t, func() error {
+		if out := c.run("status"); !strings.Contains(out, "unfinished, of a prefix") {
+			return fmt.Errorf("the status hides the unfinished restore:\n%s", out)
+		}
+		return nil
+	})
 	check(t, c.Node(0).Restart(testContext(t)))
 	if r := c.restorePrefix("--prefix", "g", "--into", "undo/"); !r.Resumed || r.Kept == 0 {
 		t.Errorf("it says %+v", r)
