@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"time"
@@ -27,7 +28,8 @@ func (p *Progress) Show(f Frame) {
 	p.stage = f.Stage
 	text := fmt.Sprintf("%4.0fs %s", time.Since(p.began).Seconds(), f.Stage)
 	if f.Load != nil {
-		text += fmt.Sprintf(" | p99 write %v, read %v ms", f.Load.WriteP99Ms, f.Load.ReadP99Ms)
+		j, _ := json.Marshal(f.Load)
+		text += string(j)
 		if lagDecides(*f.Load) {
 			text += fmt.Sprintf(", the load itself %v ms late", f.Load.LagP99Ms)
 		}
@@ -39,7 +41,7 @@ func (p *Progress) Show(f Frame) {
 		p.draw(fmt.Sprintf("%.*s", width-30, text), f, fresh)
 		return
 	}
-	if !fresh && time.Since(p.shown) < 10*time.Second {
+	if !fresh && time.Since(p.shown) < 500*time.Millisecond {
 		return
 	}
 	if f.Total > 0 {
@@ -49,7 +51,7 @@ func (p *Progress) Show(f Frame) {
 		text += " | " + f.Waiting
 	}
 	p.shown = time.Now()
-	fmt.Fprintln(p.out, text)
+	fmt.Fprintln(p.out, time.Now().Unix(), text)
 }
 
 func (p *Progress) draw(text string, f Frame, fresh bool) {
