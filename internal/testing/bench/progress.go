@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"time"
@@ -28,8 +27,7 @@ func (p *Progress) Show(f Frame) {
 	p.stage = f.Stage
 	text := fmt.Sprintf("%4.0fs %s", time.Since(p.began).Seconds(), f.Stage)
 	if f.Load != nil {
-		j, _ := json.Marshal(f.Load)
-		text += string(j)
+		text += fmt.Sprintf(" | p99 write %v, read %v ms", f.Load.WriteP99Ms, f.Load.ReadP99Ms)
 		if lagDecides(*f.Load) {
 			text += fmt.Sprintf(", the load itself %v ms late", f.Load.LagP99Ms)
 		}
@@ -41,7 +39,7 @@ func (p *Progress) Show(f Frame) {
 		p.draw(fmt.Sprintf("%.*s", width-30, text), f, fresh)
 		return
 	}
-	if !fresh && time.Since(p.shown) < 500*time.Millisecond {
+	if !fresh && time.Since(p.shown) < 10*time.Second {
 		return
 	}
 	if f.Total > 0 {
@@ -51,7 +49,7 @@ func (p *Progress) Show(f Frame) {
 		text += " | " + f.Waiting
 	}
 	p.shown = time.Now()
-	fmt.Fprintln(p.out, time.Now().Unix(), text)
+	fmt.Fprintln(p.out, text)
 }
 
 func (p *Progress) draw(text string, f Frame, fresh bool) {
