@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,11 +25,13 @@ type openValues struct {
 
 	mu    sync.RWMutex
 	files map[uint64]*openValueFile // By the ID that tables know them by.
+	ids   map[string]uint64         // By their names.
 	bytes int64                     // Of those files together.
 }
 
 type openValueFile struct {
 	path  string
+	name  string
 	size  int64
 	index *blocks.ValueIndex
 
@@ -124,7 +127,8 @@ func (db *DB) valueFileOf(id uint64) *openValueFile {
 	if !live {
 		return nil
 	}
-	f = &openValueFile{path: db.fs.PathJoin(db.dir, blobName(uint64(stored.FileNum))), size: int64(stored.Size)}
+	name := blobName(uint64(stored.FileNum))
+	f = &openValueFile{path: db.fs.PathJoin(db.dir, name), name: name, size: int64(stored.Size)}
 	f.file, err = db.fs.openForReading(f.path, db.readahead, vfs.RandomReadsOption)
 	if err != nil {
 		return nil
@@ -149,24 +153,33 @@ func (v *openValues) add(id uint64, f *openValueFile) bool {
 	if v.files[id] != nil {
 		return false
 	}
-	v.files[id], v.bytes = f, v.bytes+f.size
+	v.files[id], v.ids[f.name], v.bytes = f, id, v.bytes+f.size
 	return true
 }
 
-// closeIf closes the files that are going, once nobody reads them. A file is cut shorter and shorter as
+// close closes a file that is going, once nobody reads it. A file is cut shorter and shorter as
 // it is removed, and a read would take that for damage.
-func (v *openValues) closeIf(going func(path string) bool) {
-	var gone []*openValueFile
+func (v *openValues) close(name string) {
 	v.mu.Lock()
-	for id, f := range v.files {
-		if going(f.path) {
-			delete(v.files, id)
-			gone, v.bytes = append(gone, f), v.bytes-f.size
-		}
+	id, isOpen := v.ids[name]
+	if !isOpen {
+		v.mu.Unlock()
+		return
 	}
+	f := v.files[id]
+	delete(v.files, id)
+	delete(v.ids, name)
+	v.bytes -= f.size
 	v.mu.Unlock()
-	for _, f := range gone {
-		f.close()
+	f.close()
+}
+
+func (v *openValues) closeAll() {
+	v.mu.RLock()
+	names := slices.Collect(maps.Keys(v.ids))
+	v.mu.RUnlock()
+	for _, name := range names {
+		v.close(name)
 	}
 }
 
