@@ -18,6 +18,7 @@ var (
 	diskShare  = flag.Float64("disk.share", 0.05, "BenchmarkDiskUse's data and memory, as a share of a node's in the full run")
 	diskStaged = flag.Bool("disk.staged", false, "whether the data comes as a snapshot, as on a new node")
 	diskSteady = flag.Duration("disk.steady", 20*time.Second, "how long it overwrites before replicas leave")
+	diskBusy   = flag.Bool("disk.busy", false, "its node is short of CPU")
 	diskAfter  = flag.Duration("disk.after", 20*time.Second, "and after they have left")
 	diskIdle   = flag.Duration("disk.idle", 20*time.Second, "how long it then rests")
 )
@@ -116,7 +117,7 @@ func (l *diskLoad) report(phase string) {
 // BenchmarkDiskUse prints the size of the files as it goes. Use -benchtime 1x.
 func BenchmarkDiskUse(b *testing.B) {
 	UseRealTimes(b)
-	db, err := engine.Open(b.TempDir(), engine.Options{MemoryBytes: int64(*diskShare * (1 << 30))})
+	db, err := engine.Open(b.TempDir(), engine.Options{MemoryBytes: int64(*diskShare * (1 << 30)), Busy: func() bool { return *diskBusy }})
 	if err != nil {
 		b.Fatal(err)
 	}

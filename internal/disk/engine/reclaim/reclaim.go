@@ -32,6 +32,7 @@ const (
 	deadShareWhenNearlyFull = 0.1
 	// While replicas leave, a file loses values all the time. One that was rewritten then
 	// would soon be due again, and rewrites and their discards slow the Raft log's syncs.
+	// A node that is short of CPU bears as much, since it then copies under half as many bytes for each that it frees.
 	deadShareWhileLeaving = 0.4
 	// What they leave behind is rewritten away at leftBytesPerS, and not all at once, unless more than this is dead.
 	deadShareAfterLeaving = 0.6
@@ -114,17 +115,18 @@ type Conditions struct {
 	RoomBytes     int64   // Until the disk is nearly full; negative past that.
 	Full          bool    // The disk takes only deletes, or is close to that, or was a moment ago.
 	Leaving       bool    // A replica was dropped a moment ago.
+	Busy          bool    // The node is short of CPU, or was a moment ago.
 	Left          float64 // See Remains.
 }
 
-// Remains are the dead values that replicas have left behind, and that need not be gone yet.
+// Remains are the dead values that replicas or a busy time have left behind, and that need not be gone yet.
 type Remains struct{ bytes float64 }
 
 // Step takes how many of valueBytes are dead or dropped, some time after its last call. It returns
 // Conditions.Left, which is how much more of them may be dead than usual. A quiet store has no reason to wait.
 func (r *Remains) Step(c Conditions, deadBytes, valueBytes int64, elapsed time.Duration, quiet bool) (left float64) {
 	switch excess := float64(deadBytes) - deadShareWithRoom*float64(valueBytes); {
-	case c.Leaving:
+	case c.Leaving || c.Busy:
 		r.bytes = excess
 	case quiet:
 		r.bytes = 0
@@ -145,7 +147,7 @@ func (c Conditions) DeadShare() float64 {
 		return wasteShareWhenFull
 	}
 	withRoom := deadShareWithRoom + c.Left
-	if c.Leaving {
+	if c.Leaving || c.Busy {
 		withRoom = max(withRoom, deadShareWhileLeaving)
 	}
 	return deadShareWhenNearlyFull + (withRoom-deadShareWhenNearlyFull)*c.ease()

@@ -90,6 +90,25 @@ func TestRewritesWaitForReplicasToLeaveWhileThereIsRoom(t *testing.T) {
 	}
 }
 
+func TestABusyNodeRewritesLessAndCatchesUpGradually(t *testing.T) {
+	var remains Remains
+	c := roomy
+	c.Busy = true
+	if c.RewritesDue(35, 100) || !c.RewritesDue(50, 100) {
+		t.Errorf("bears %v", c.DeadShare())
+	}
+	remains.Step(c, 4*gb, 10*gb, time.Second, false)
+	c.Busy = false
+	c.Left = remains.Step(c, 4*gb, 10*gb, time.Second, false)
+	if c.RewritesDue(39, 100) || !c.RewritesDue(40, 100) {
+		t.Errorf("bears %v a second later", c.DeadShare())
+	}
+	c.Busy, c.RoomBytes = true, 0
+	if c.DeadShare() != deadShareWhenNearlyFull {
+		t.Errorf("bears %v on a disk that is nearly full", c.DeadShare())
+	}
+}
+
 func TestWhatReplicasLeaveBehindGoesGraduallyUnderLoad(t *testing.T) {
 	var remains Remains
 	c, dead, values := roomy, int64(8*gb), int64(15*gb)
