@@ -76,6 +76,9 @@ func (c *conn) runBlocked(cmd *command) *command {
 	if c.access < cmd.atom.call.verb.access {
 		return refusing(string(c.notLoggedIn()))
 	}
+	if err := c.checkAgain(cmd); err != nil {
+		return denying(err)
+	}
 	if c.mustUnblock() { // It ends as an idle connection would, so its library sends the command again on the next.
 		p.stopSending(clientHasLeft)
 		c.quitting = true

@@ -81,6 +81,7 @@ func publish(in *interpreter, args [][]byte) ([]byte, error) {
 	if err := in.requireCollections("publish"); err != nil {
 		return appendError(nil, err.Error()), nil
 	}
+	defer in.keys.LiftRights()() // The log is everybody's, and checkCall has judged the channel.
 	seen, err := in.take(wire.Step{Op: wire.Get, Key: logEndKey})
 	if err == nil {
 		err = in.keys.Reserve(len(args[0]) + len(args[1]))
@@ -278,7 +279,11 @@ func (h *hub) deliver(channel, message []byte) {
 		}
 		body := appendBulk(appendBulk(head, channel), message)
 		for s := range all {
-			s.send(body)
+			if s.mayHear(channel) {
+				s.send(body)
+			} else {
+				s.close()
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -30,13 +31,16 @@ const (
 	writesSpan                 // Likewise.
 	readsOwn                   // Only that part of its scan which it may.
 	writesOwn                  // Likewise.
+	writesChannel              // Its first argument. See checkChannels.
+	readsChannels
+	readsPatterns
 )
 
 // reaches has every command that a Limited connection may send. TestEveryCommandKeepsToItsRights fails for one that is not decided on.
 var reaches = func() map[string]reach {
 	byName := map[string]reach{}
 	for r, names := range map[reach]string{
-		noKeys: "auth hello quit ping echo select client cluster command config info multi exec discard unwatch time script",
+		noKeys: "auth hello quit ping echo select client cluster command config info multi exec discard unwatch time script unsubscribe punsubscribe",
 		readsKeys: "get mget exists strlen type getrange ttl pttl expiretime pexpiretime watch " +
 			"hget hmget hexists hstrlen hlen hkeys hvals hgetall hrandfield hscan llen lindex lrange lpos scard sismember smismember srandmember sscan smembers " +
 			"sinter sunion sdiff sintercard zcard zscore zmscore zrank zrevrank zrandmember zscan zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex " +
@@ -48,6 +52,9 @@ var reaches = func() map[string]reach {
 			"xadd xtrim xdel",
 		storesInFirst: "sinterstore sunionstore sdiffstore zrangestore zunionstore zinterstore zdiffstore",
 		runsProgram:   "eval eval_ro evalsha evalsha_ro",
+		writesChannel: "publish",
+		readsChannels: "subscribe",
+		readsPatterns: "psubscribe",
 		readsSpan:     "range",
 		writesSpan:    "delrange",
 		readsOwn:      "scan keys dbsize",
@@ -73,11 +80,13 @@ func (c *conn) admit(access Access) {
 }
 
 // rights returns those of a Limited connection, as they are now.
-func (c *conn) rights() *rights.Rights {
-	if r := c.server.Rights(c.holder.name); r != nil {
+func (c *conn) rights() *rights.Rights { return c.server.rightsOf(c.holder.name) }
+
+func (s *server) rightsOf(name string) *rights.Rights {
+	if r := s.Rights(name); r != nil {
 		return r
 	}
-	return &rights.Rights{Name: c.holder.name}
+	return &rights.Rights{Name: name}
 }
 
 func denying(err error) *command { return refusing(noPerm + " " + err.Error()) }
@@ -110,6 +119,9 @@ func (c *conn) buildWithinRights(v *verb, args [][]byte) *command {
 	} else if len(r.Readable) == 0 { // So no program takes rights along before the cluster has grants, when its leader might not know them.
 		return denying(r.Deny("use '" + v.name + "'"))
 	}
+	if err := checkChannels(reaches[v.name], args, r); err != nil { // A subscription begins as it is built.
+		return denying(err)
+	}
 	cmd := v.build(c, args)
 	if err := confine(cmd, reaches[v.name], r); err != nil {
 		return denying(err)
@@ -117,9 +129,42 @@ func (c *conn) buildWithinRights(v *verb, args [][]byte) *command {
 	return cmd
 }
 
+// checkChannels judges a channel as a key of that name, and a pattern by the prefix that all of its channels have.
+func checkChannels(reach reach, args [][]byte, r *rights.Rights) (err error) {
+	for i := 0; i < len(args) && err == nil; i++ {
+		switch reach {
+		case writesChannel:
+			return r.CheckKey(rights.Write, args[0])
+		case readsChannels:
+			err = r.CheckKey(rights.Read, args[i])
+		case readsPatterns:
+			start, end := pattern(args[i]).span()
+			err = r.CheckSpan(rights.Read, start, end)
+		default:
+			return nil
+		}
+	}
+	return err
+}
+
+// mayHear reports whether a subscriber still has the right to a channel.
+func (s *subscriber) mayHear(channel []byte) bool {
+	who := s.holder.Load()
+	return !who.limited || s.pipe.server.rightsOf(who.name).CheckKey(rights.Read, channel) == nil
+}
+
+// checkAgain judges a command that has been blocked.
+func (c *conn) checkAgain(cmd *command) error {
+	if !c.holder.limited {
+		return nil
+	}
+	return confine(cmd, reaches[cmd.atom.call.verb.name], c.rights())
+}
+
 func confine(cmd *command, reach reach, r *rights.Rights) (err error) {
 	use := rights.Use(reach == writesKeys || reach == storesInFirst || reach == writesSpan || reach == writesOwn)
 	switch s := cmd.scan; {
+	case reach == writesChannel: // Its key is that of the log.
 	case s == nil:
 		cmd.hasKey(func(key []byte) bool {
 			err, use = r.CheckKey(use, key), use && reach != storesInFirst
@@ -169,14 +214,14 @@ func takeRights(code []byte, keys *program.Keys) []byte {
 }
 
 // checkCall refuses a script the commands that its connection could not send.
-func (in *interpreter) checkCall(name string, built *command) error {
+func (in *interpreter) checkCall(name string, args [][]byte, built *command) error {
 	r := in.keys.Rights
 	if r == nil {
 		return nil
 	} else if reaches[name] == unlisted {
 		return r.Deny("use '" + name + "'")
 	}
-	return confine(built, reaches[name], r)
+	return cmp.Or(checkChannels(reaches[name], args, r), confine(built, reaches[name], r))
 }
 
 // denialOf returns the reply of a program that err has ended, if that is for lack of a right. Such a one changes nothing.

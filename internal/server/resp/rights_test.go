@@ -7,7 +7,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/rights"
 	"github.com/drover-kv/drover/internal/server/script"
 )
@@ -51,11 +53,11 @@ func (f *fake) contents() map[string]string {
 	return all
 }
 
-// samples has each command that takes keys. R stands for a key that it reads, and W for one that it may change.
+// samples has each command that takes keys. R stands for a key that it reads, and W for one, or a channel, that it may change.
 var samples = strings.Split(`get R, mget R R, exists R R, strlen R, type R, getrange R 0 1, ttl R, pttl R, expiretime R, pexpiretime R, watch R R,
 set W 1, set W 1 get, setnx W 1, mset W 1 W 2, del W W, unlink W W, delifeq W 7, getset W 1, getdel W, append W 1, incr W, decr W, incrby W 1, decrby W 1,
 msetnx W 1 W 2, incrbyfloat W 1, rename W W, renamenx W W, setex W 100 1, psetex W 100000 1, getex W ex 100, expire W 100, pexpire W 100000,
-expireat W 9999999999, pexpireat W 9999999999000, persist W,
+expireat W 9999999999, pexpireat W 9999999999000, persist W, publish W hello,
 hset W f 1, hmset W f 1, hsetnx W f 1, hincrby W f 1, hincrbyfloat W f 1, hdel W f, hget R f, hmget R f, hexists R f, hstrlen R f, hlen R, hkeys R, hvals R,
 hgetall R, hrandfield R, hscan R 0, lpush W 1, rpush W 1, lpushx W 1, rpushx W 1, lpop W, rpop W, lmpop 2 W W left, lmove W W left left, rpoplpush W W,
 lset W 0 1, linsert W before 1 2, lrem W 0 1, ltrim W 0 1, llen R, lindex R 0, lrange R 0 1, lpos R 1, blpop W W 0.001, brpop W W 0.001, bzpopmin W W 0.001,
@@ -68,11 +70,11 @@ zremrangebylex W - +, zunion 2 R R, zinter 2 R R, zdiff 2 R R, zintercard 2 R R,
 xtrim W maxlen 1, xdel W 1-1, xlen R, xrange R - +, xrevrange R + -, xread streams R R 0 0, xread block 1 streams R $,
 eval return(1) 2 R R, eval_ro return(1) 1 R, evalsha `+script.Name([]byte("return(1)"))+` 1 R, evalsha_ro `+script.Name([]byte("return(1)"))+` 1 R`, ",")
 
-// These have no sample. The first take no key, the second are in TestSpansKeepToTheRights, and the third are refused.
+// These have no sample. The first take no key, the second have tests of their own, and the third are refused.
 var (
-	keyless = strings.Fields("auth hello quit ping echo select client cluster command config info multi exec discard unwatch time script")
-	onSpans = spansKeys
-	barred  = strings.Fields("publish subscribe psubscribe unsubscribe punsubscribe pubsub")
+	keyless = strings.Fields("auth hello quit ping echo select client cluster command config info multi exec discard unwatch time script unsubscribe punsubscribe")
+	onSpans = append([]string{"subscribe", "psubscribe"}, spansKeys...)
+	barred  = strings.Fields("pubsub")
 )
 
 // ask sends commands together, and returns the reply to the last.
@@ -105,9 +107,6 @@ func TestEveryCommandKeepsToItsRights(t *testing.T) {
 	listed := slices.Concat(keyless, onSpans, barred)
 	for _, sample := range samples {
 		words := strings.Fields(sample)
-		if verbs[words[0]] == nil {
-			continue
-		}
 		listed = append(listed, words[0])
 		with := func(place int, key string) []string {
 			args := slices.Clone(words)
@@ -150,9 +149,6 @@ func TestEveryCommandKeepsToItsRights(t *testing.T) {
 func TestACommandThatIsNotListedIsRefused(t *testing.T) {
 	_, _, c := openShop(t)
 	for _, name := range barred {
-		if verbs[name] == nil {
-			continue
-		}
 		args := append([]string{name}, slices.Repeat([]string{"own/1"}, verbs[name].minArgs)...)
 		if got := c.ask(args); got != "-NOPERM" {
 			t.Errorf("%q got %s", args, got)
@@ -207,5 +203,53 @@ func TestRightsAreJudgedWhenACommandRuns(t *testing.T) {
 	c.script("GET own/1 => -TRYAGAIN\nAUTH other => OK\nGET secret => '7'")
 	if _, written := d.fake.contents()["own/1"]; written {
 		t.Error("a transaction that was refused has written")
+	}
+}
+
+func TestChannelsKeepToTheRights(t *testing.T) { bubble.Test(t, channelsKeepToTheRights) }
+
+func channelsKeepToTheRights(t *testing.T) {
+	d, s, c := openShop(t)
+	other := d.dial()
+	other.script("AUTH other => OK")
+	c.script(`SUBSCRIBE own/a secret => -NOPERM
+		PSUBSCRIBE * => -NOPERM
+		PSUBSCRIBE own* => -NOPERM
+		PSUBSCRIBE own/* ?wn/* => -NOPERM
+		EVAL redis.call('publish','own/a',1);return(redis.call('get','secret')) 0 => -NOPERM
+		SUBSCRIBE own/a => ['subscribe' 'own/a' 1]
+		PSUBSCRIBE lent/* => ['psubscribe' 'lent/*' 2]`)
+	time.Sleep(3 * recheckInterval)
+	other.script("PUBLISH secret 1 => 0\nPUBLISH own/a 2 => 1\nPUBLISH lent/b 3 => 1")
+	c.expect("['message' 'own/a' '2']", "['pmessage' 'lent/*' 'lent/b' '3']")
+	s.grant("", "own/")
+	other.ask([]string{"publish", "lent/b", "4"})
+	c.expect("closed")
+
+	other.ask([]string{"hello", "3"}, []string{"auth", "other"})
+	other.send("SUBSCRIBE secret", "AUTH shop")
+	for line := ""; line != "+OK\r\n"; {
+		var err error
+		line, err = other.in.ReadString('\n')
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	d.dial().ask([]string{"auth", "other"}, []string{"publish", "secret", "5"})
+	other.expect("closed")
+}
+
+func TestABlockedCommandKeepsNoOldRight(t *testing.T) {
+	for blocks, wakes := range map[string]string{"BLPOP own/q 0": "RPUSH own/q new", "XREAD BLOCK 0 STREAMS own/q 0": "XADD own/q 1-1 f new"} {
+		bubble.Test(t, func(t *testing.T) {
+			d, s, c := openShop(t)
+			c.send(blocks)
+			time.Sleep(time.Second)
+			s.grant("", "x/")
+			other := d.dial()
+			other.ask([]string{"auth", "other"}, strings.Fields(wakes))
+			c.expect("-NOPERM")
+			other.script("EXISTS own/q => 1")
+		})
 	}
 }

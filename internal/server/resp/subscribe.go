@@ -29,6 +29,7 @@ type subscriber struct {
 	raw     net.Conn
 	resp3   atomic.Bool
 	recheck atomic.Pointer[func() Access] // Of its password, if it has one.
+	holder  atomic.Pointer[holder]
 
 	names [2]map[string]struct{}
 	bytes int // Reserved for those.
@@ -38,7 +39,11 @@ func (s *subscriber) count() int { return len(s.names[ofChannel]) + len(s.names[
 
 func (s *subscriber) hasLapsed() bool {
 	recheck := s.recheck.Load()
-	return recheck != nil && !slices.Contains([]Access{ReadOnly, ReadWrite}, (*recheck)())
+	if recheck == nil {
+		return false
+	}
+	access := (*recheck)()
+	return access == NoAccess || access == Limited && !s.holder.Load().limited
 }
 
 // close ends a connection that would otherwise miss a message unknowingly.
@@ -84,6 +89,7 @@ func (c *conn) updateSubscriber() {
 		return
 	}
 	c.subscriber.resp3.Store(c.resp3)
+	c.subscriber.holder.Store(new(c.holder))
 	if c.password != nil {
 		c.subscriber.recheck.Store(&c.password.recheck)
 	}
