@@ -237,7 +237,6 @@ Written by `go run ./tools/journal`.
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
-- [A leader's clock that begins to gain expires keys early until heartbeats show that](bugs/sudden-gain-expires-keys-early.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
@@ -767,6 +766,7 @@ Written by `go run ./tools/journal`.
 - [A replayed TLS handshake stops a cluster](bugs/strangers-certificates.md)
 - [A node that led nothing lost its pool of credit to stray calls](bugs/stray-calls-empty-the-pool.md)
 - [The locks of a range that has lost its majority stop transactions on other keys](bugs/stuck-locks-stop-other-transactions.md)
+- [A leader's clock that began to gain expired keys early until heartbeats showed that](bugs/sudden-gain-expires-keys-early.md)
 - [Another node's start deleted the token that proved a lone node's disk old](bugs/sweep-takes-a-lone-nodes-token.md)
 - [A candidate could get a whole move, and know none of it to have committed](bugs/tail-hides-the-commit.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bugs/three-bits-pass-for-one.md)

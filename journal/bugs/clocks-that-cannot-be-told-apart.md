@@ -1,6 +1,6 @@
 # A wrong clock still moves deadlines while the other nodes cannot show that it is wrong
 
-**The second case is closed as a limit.** An independent attack left its proof standing. The proof of the first fell, and that is [a bug of its own](sudden-gain-expires-keys-early.md).
+**The second case is closed as a limit.** An independent attack left its proof standing. The proof of the first fell, and that became [a bug of its own](sudden-gain-expires-keys-early.md), which is fixed.
 
 **Who found it.** We did, in designing [the agreed clock](fast-clock-expires-keys-early.md). Scripts show it. It was not tried on real nodes.
 

@@ -1,6 +1,6 @@
-# A leader's clock that begins to gain expires keys early until heartbeats show that
+# A leader's clock that began to gain expired keys early until heartbeats showed that
 
-Status: open.
+The first part is as it was written while the bug was open. [The fix](#the-fix) follows it.
 
 **How it shows.** Only in a script. A leader's boot clock begins to gain 1%, which is twenty times what a sound one does. Keys are early by up to about 10 ms and three round trips each time that it begins, and never by over 1% of their time to live.
 A gain also goes unseen while the leader hears nobody and yet stays in office.
@@ -45,4 +45,44 @@ The promised 0.1% is spent already, half on the creep and half on clocks that ar
 **What to try next** is the second and third designs together: a margin of 1% up to a few tens of milliseconds, and a clock that is held to within that margin of what a majority vouches for.
 The margin stops the ratchet. Each term must also end with no net gain, or the margin is used up over several. That needs a gate, a flag in the range's state, and an origin that can move.
 
-**Test.** `sudden_gain_makes_no_key_early`, which is expected to fail.
+## The fix
+It is those two designs together, but the origin did not have to move, and no range has a flag.
+
+**Some lateness is needed in every history.** A gain of up to one round trip can hide behind delays that change, and so can all that was gained since the last heartbeat. Only time that is added to the key can cover it:
+the range has one clock, and holding that back also holds back the deadlines that are given meanwhile.
+
+| Part | What it guarantees | The script that loses a key without it |
+|---|---|---|
+| A node gives out a *margin,* and its agreed clock runs at 99% unless a majority vouches that it has gained less than every margin so far (`liveness/margin.go`) | From any moment on, the clock gains at most that moment's margin, however often its rate changes | `sudden_gain_makes_no_key_early` |
+| An entry that gives deadlines carries the margin. A key gets it, or 1% of its time if that is less | No key is early in the term of its write | `unseen_gain_makes_no_short_key_early` |
+| A new leader's range clock first stands still for its margin | No later term gains at all | `gains_of_many_terms_make_no_key_early` |
+
+- **The margin follows the round trip:** 30 ms and twice that to a majority, up to 400 ms. The ratchet of the model needs an uncertainty that exceeds the margin, so it stops once the margin has caught up.
+- **A deadline says how much margin it has,** by falling short of a whole millisecond: a microsecond for each millisecond. No reading of the clock lies in between, so no comparison changed, and keys from before have none. `PTTL`, `GT` and `LT` leave it out.
+- **Renames and backups carry the margin along.** What `PTTL` says may be short by what the clock has gained. A rename passes the old margin in its step's time to live in the same way, so `PTTL` does not rise. An anchor's note and a restore's loader allow for a margin too.
+- **A node that has never had a deadline does none of this,** and its heartbeats are as they were.
+
+| Considered | Why not |
+|---|---|
+| One fixed margin | It must exceed the longest round trip, or the clock ratchets. Every change of leader would then cost a quarter of a second |
+| Bounds from ordinary heartbeats | They are answered up to 200 ms late, which would be the least margin. A field for that delay would have been a second format |
+| Wait before the write, as Spanner does | 30 ms for each write with a time to live |
+| Let the node's clock pay for a new term | A node that keeps taking leaderships would run at 99% for all its ranges |
+| Delete the estimate of the rate (`gain.go`), since the hold alone bounds the gain | Until an upgrade is finished, keys have no margin, and that estimate is their only guard. It also tells when a peer that was found wrong has changed its rate |
+
+**What went wrong on the way.** `slow_follower_makes_no_key_late` failed: with the sound follower dead, the slow one held the leader back. A peer that has lost more than the margin explains is now known to be the wrong one, for as long as it goes on at that rate.
+So two clocks that trade their fault within a few round trips count as two wrong clocks.
+Seed 725 then found that `EXPIRE k -1 LT` spared a key that was in its margin, since its deadline without that had passed.
+
+**Cost.** Three trackers with sound clocks, in `TestMarginsCostSoundClocksNoTime`:
+
+| A heartbeat takes up to | Margin | Lost in the first minute | In the next five |
+|---|---|---|---|
+| 1 ms | 36 ms | None | None |
+| 10 ms | 60 ms | None | None |
+| 50 ms | 155 ms | 53 ms | None |
+| 150 ms | 400 ms | 167 ms | 3 ms |
+
+Each change of leader makes keys later by one margin. A node that hears no majority loses 1% of that time, and so does one whose round trips are too long for the largest margin. A node with deadlines sends each peer, and gets from it, up to one more heartbeat a second.
+
+**Tests.** Those scripts failed before, and each has a kept bug. `repeated_gains_make_no_key_early` failed too. `TestNoClockGainsMoreThanTheMargin` draws rates and delays of up to 2 s. `TestAMarginIsAddedAndNotTold` and `TestARenameKeepsAMarginAndDoesNotShowIt` have the deadlines.

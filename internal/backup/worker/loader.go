@@ -43,7 +43,8 @@ type loader struct {
 	age     time.Duration // The part's, when the loader was asked.
 	asked   clock.Time    // On the agreed clock.
 	agreed  func(own clock.Time) clock.Time
-	expired int64 // Keys left out.
+	margin  time.Duration // The most that that has gained since.
+	expired int64         // Keys left out.
 
 	written, kept int64 // Of a Selection.
 
@@ -136,7 +137,8 @@ func (l *loader) renewPermit(ctx context.Context) error {
 
 // ageBatch gives each write the time that its key has left now, and drops those that have none.
 func (l *loader) ageBatch() {
-	used, before := l.age+clock.Passed(l.agreed(clock.Now()).Sub(l.asked)), len(l.batch)
+	passed := l.agreed(clock.Now()).Sub(l.asked)
+	used, before := l.age+clock.Passed(passed)-min(clock.MostGained(passed), l.margin), len(l.batch)
 	l.batch = slices.DeleteFunc(l.batch, func(p *put) bool { return p.ttl != 0 && p.ttl <= used })
 	l.expired += int64(before - len(l.batch))
 	for _, p := range l.batch {

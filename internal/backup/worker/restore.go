@@ -266,6 +266,7 @@ func (w *Worker) checkPart(ctx context.Context, req PartRequest) (found PartResu
 // loadPart puts the keys of a part into the cluster, but for those that have expired.
 func (w *Worker) loadPart(ctx context.Context, req PartRequest) (PartResult, error) {
 	l := newLoader(req, w.cfg.Node.Agreed)
+	l.margin = w.cfg.Node.Margin(req.AgedAt())
 	err := w.withPart(ctx, req, func(content []byte) error {
 		l.db = w.cfg.Node.NewRouter()
 		defer l.db.Close()

@@ -69,6 +69,8 @@ type Node interface {
 	Hold(ctx context.Context, limit time.Duration) (*instant.Share, Release, error)
 	// Agreed converts a reading of the node's clock to the one by which it ages keys.
 	Agreed(own clock.Time) clock.Time
+	// Margin returns the most that that will ever have gained since now.
+	Margin(now clock.Time) time.Duration
 	// NewRouter returns a router that may use the system range. The caller closes it.
 	NewRouter() *router.Router
 	// PaceOut and PaceIn wait until the node may send, or receive, one more flow.ChunkBytes.

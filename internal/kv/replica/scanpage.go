@@ -90,7 +90,7 @@ func (p *scanPage) add(key, stored []byte) bool {
 	p.resp.Pairs = append(p.resp.Pairs, wire.Pair{Key: pair[:len(key):len(key)], Value: slices.Clip(pair[len(key):])})
 	p.free, p.bytes = pair[len(pair):], p.bytes+len(pair)+8
 	if p.withTTLs {
-		p.resp.Value = codec.AppendInt(p.resp.Value, statemachine.MillisLeft(ttl))
+		p.resp.Value = codec.AppendInt(p.resp.Value, statemachine.MillisLeft(ttl)+statemachine.MarginOf(ttl).Milliseconds()) // A backup must not lose that.
 	}
 	return true
 }

@@ -76,15 +76,27 @@ type Timing struct {
 	Elapsed, Reading time.Duration
 
 	Retention time.Duration // For which idle sessions must be kept, in whole seconds. Zero keeps all.
+
+	// Margin is the most that the clock will ever have gained since this entry, in whole milliseconds. Only one that
+	// may give deadlines has it, from version.Margins on. It follows a Retention that is encoded as its complement.
+	Margin time.Duration
 }
 
 func (t Timing) append(b []byte) []byte {
-	return codec.AppendInt(appendMillis(b, cmp.Or(-t.Reading, t.Elapsed)), t.Retention/time.Second)
+	b = appendMillis(b, cmp.Or(-t.Reading, t.Elapsed))
+	if t.Margin == 0 {
+		return codec.AppendInt(b, t.Retention/time.Second)
+	}
+	return appendMillis(codec.AppendInt(b, ^(t.Retention/time.Second)), t.Margin)
 }
 
 func readTiming(r *codec.Reader) Timing {
-	first := readMillis(r)
-	return Timing{Elapsed: max(first, 0), Reading: max(-first, 0), Retention: time.Duration(r.Int()) * time.Second}
+	first, seconds := readMillis(r), r.Int()
+	t := Timing{Elapsed: max(first, 0), Reading: max(-first, 0), Retention: time.Duration(max(seconds, ^seconds)) * time.Second}
+	if seconds < 0 {
+		t.Margin = readMillis(r)
+	}
+	return t
 }
 
 func appendMillis(b []byte, d time.Duration) []byte { return codec.AppendInt(b, d.Milliseconds()) }
@@ -95,6 +107,7 @@ func readMillis(r *codec.Reader) time.Duration { return time.Duration(r.Int()) *
 type Write struct {
 	Op         wire.Op
 	decided    bool   // See result.
+	renames    bool   // It is a step with a wire.Anchor.
 	Unanswered uint16 // See wire.Request.
 	ID         wire.WriteID
 	Age        time.Duration // Since its first attempt. Only earlier versions propose one, and their entries must apply as they did.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -98,13 +99,41 @@ func (d *Decoder) Decode(stored []byte) (value []byte, ttl time.Duration, live b
 	return value, deadline - d.Clock, deadline > d.Clock
 }
 
-// deadlineMargin is added to each time to live. A leader carries a fraction of a millisecond from
+// rounding is added to each time to live. A leader carries a fraction of a millisecond from
 // entry to entry, so the range's clock can gain that much on real time between two of them.
-const deadlineMargin = time.Millisecond
+const rounding = time.Millisecond
 
-// Deadline returns the deadline of a key that is given ttl by an entry that leaves the clock at now.
-func Deadline(now, ttl time.Duration) time.Duration {
-	return now + (ttl + time.Millisecond - 1).Truncate(time.Millisecond) + deadlineMargin
+// Deadline returns the deadline of a key that is given ttl by an entry that leaves the clock at now, without its margin.
+func Deadline(now, ttl time.Duration) time.Duration { return now + wholeMillis(ttl) + rounding }
+
+func wholeMillis(d time.Duration) time.Duration {
+	return (d + time.Millisecond - 1).Truncate(time.Millisecond)
+}
+
+// WithMargin adds whole milliseconds to a deadline or a time to live, for what a clock may gain. Clients are not told of them.
+// So that they can be taken off again, the result falls short of a whole millisecond by a microsecond for each.
+// No reading of a range's clock lies in between.
+func WithMargin(d, margin time.Duration) time.Duration {
+	return wholeMillis(d) + wholeMillis(margin) - min(wholeMillis(margin)/1000, 999*time.Microsecond)
+}
+
+// MarginOf returns the margin in what WithMargin has returned, also after a reading of the clock has been taken off that.
+func MarginOf(d time.Duration) time.Duration {
+	return ((wholeMillis(d) - d) * 1000).Truncate(time.Millisecond)
+}
+
+func withoutMargin(d time.Duration) time.Duration { return wholeMillis(d) - MarginOf(d) }
+
+// newDeadline returns that of a key which w gives a time to live. That of a renamed key includes the margin that it had.
+func (s *State) newDeadline(w *Write) time.Duration {
+	ttl, margin := w.Options.TTL, min(clock.MostGained(w.Options.TTL), s.margin)
+	if w.renames && s.margin != 0 {
+		ttl, margin = withoutMargin(ttl), margin+MarginOf(ttl)
+	}
+	if mutant.On("deadline-has-no-margin") {
+		margin = 0
+	}
+	return WithMargin(Deadline(s.clock, ttl), margin)
 }
 
 // MillisLeft is the answer to wire.ReturnTTL for a live key of which Decode returns ttl.
@@ -112,7 +141,7 @@ func MillisLeft(ttl time.Duration) int64 {
 	if ttl == 0 {
 		return 0
 	}
-	return max((ttl - deadlineMargin).Milliseconds(), 1)
+	return max((withoutMargin(ttl) - rounding).Milliseconds(), 1)
 }
 
 // Expiring sums up a range's keys that have deadlines, whether or not those have passed.
@@ -124,7 +153,7 @@ type Expiring struct {
 // Add accounts for a write that may give its key deadline.
 func (e *Expiring) Add(deadline time.Duration) {
 	if e.Due == 0 || deadline < e.Due {
-		e.Due = deadline
+		e.Due = wholeMillis(deadline)
 	}
 }
 
@@ -232,14 +261,15 @@ func (s *State) deadlineAfter(w *Write, old time.Duration) (next time.Duration, 
 	case mutant.On("expire-late") && o.TTL > 0:
 		next = Deadline(s.clock, o.TTL+1500*time.Millisecond)
 	case o.TTL > 0:
-		next = Deadline(s.clock, o.TTL)
+		next = s.newDeadline(w)
 	case o.TTL < 0:
 		next = s.clock
 	case w.keepsTTL():
 		next = old
 	}
 	const never = time.Duration(math.MaxInt64)
-	from, to := cmp.Or(old, never), cmp.Or(next, never)
+	from, to := cmp.Or(withoutMargin(old), never), cmp.Or(withoutMargin(next), never)
+	from = max(from, s.clock+time.Millisecond) // A key that lives on in its margin has not expired.
 	return next, (!o.Has(wire.IfNoTTL) || from == never) && (!o.Has(wire.IfTTL) || from != never) &&
 		(!o.Has(wire.IfLater) || to > from) && (!o.Has(wire.IfSooner) || to < from)
 }

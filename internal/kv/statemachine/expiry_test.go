@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
 )
 
 var testMarker = Marker([]byte("0123456789abcdef"))
@@ -167,4 +168,76 @@ func TestTheFormatOfExpiryIsPinned(t *testing.T) {
 			t.Errorf("a format of version 0.2.0 has changed:\n got %s\nwant %s", got, c.want)
 		}
 	}
+}
+
+// commit applies a step in an entry with a margin, as a transaction does.
+func (k *oneKey) commit(margin time.Duration, step wire.Step) wire.Code {
+	value, deadline := k.open(k.stored)
+	l := intent.Lock{Deadline: deadline}
+	k.margin = margin
+	result := k.take(&step, &value, &l)
+	k.margin = 0
+	if l.Changes {
+		k.stored = Value{Bytes: testMarker.join(l.Value, l.Deadline, l.Anchor), Found: l.Found}
+	}
+	return result.Code
+}
+
+// wantLife requires that the key be said to have told left, and be gone just after it has lived for life.
+func (k *oneKey) wantLife(t *testing.T, told, life time.Duration) {
+	t.Helper()
+	if got, want := k.String(), fmt.Sprintf("v %dms", told.Milliseconds()); got != want {
+		t.Errorf("the key has %q, not %q", got, want)
+	}
+	for _, c := range []struct {
+		elapsed time.Duration
+		want    string
+	}{{life, "v 1ms"}, {time.Millisecond, "missing"}} {
+		k.do(c.elapsed, wire.Request{Op: wire.OrderedGet})
+		if got := k.String(); got != c.want {
+			t.Errorf("with %v told and %v to live, the key ends as %q, not %q", told, life, got, c.want)
+		}
+	}
+}
+
+func TestAMarginIsAddedAndNotTold(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ ttl, margin, life time.Duration }{
+		{time.Minute, 0, time.Minute},
+		{time.Minute, 400 * ms, time.Minute + 400*ms},
+		{time.Second, 400 * ms, 1010 * ms},
+		{ms, 30 * ms, 2 * ms},
+	} {
+		timing := Timing{Reading: time.Hour, Margin: c.margin}
+		if writes, _ := DecodeWrites(AppendWrites(nil, timing, nil, nil)); writes.Timing != timing {
+			t.Errorf("%+v is read as %+v", timing, writes.Timing)
+		}
+		k := newOneKey()
+		k.commit(c.margin, wire.Step{Op: wire.Put, Value: []byte("v"), Options: wire.Options{TTL: c.ttl}})
+		for _, flags := range []wire.Flags{wire.IfLater, wire.IfSooner} {
+			if k.commit(100*ms, wire.Step{Op: wire.Expire, Options: wire.Options{TTL: c.ttl, Flags: flags}}) != wire.No {
+				t.Errorf("%+v: another margin makes the same time differ, with flags %v", c, flags)
+			}
+		}
+		k.wantLife(t, c.ttl, c.life)
+	}
+}
+
+func TestNowIsSoonerForAKeyInItsMargin(t *testing.T) {
+	k := newOneKey()
+	k.commit(time.Second, wire.Step{Op: wire.Put, Value: []byte("v"), Options: wire.Options{TTL: time.Second}})
+	k.do(1005*time.Millisecond, wire.Request{Op: wire.OrderedGet})
+	for flags, want := range map[wire.Flags]wire.Code{wire.IfLater: wire.No, wire.IfSooner: wire.OK} {
+		same := oneKey{State: k.State, stored: k.stored}
+		if got := same.commit(0, wire.Step{Op: wire.Expire, Options: wire.Options{TTL: -1, Flags: flags}}); got != want {
+			t.Errorf("flags %v give %v", flags, got)
+		}
+	}
+}
+
+func TestARenameKeepsAMarginAndDoesNotShowIt(t *testing.T) {
+	const ms = time.Millisecond
+	k, anchor := newOneKey(), wire.Anchor(make([]byte, wire.AnchorBytes))
+	k.commit(30*ms, wire.Step{Op: wire.Put, Value: []byte("v"), Options: wire.Options{TTL: WithMargin(time.Minute, 200*ms)}, Anchor: anchor})
+	k.wantLife(t, time.Minute, time.Minute+230*ms)
 }

@@ -131,7 +131,7 @@ func Take(step *wire.Step, h Held) (_ Held, _ wire.Outcome, changed bool) {
 }
 
 func writeOf(step *wire.Step) Write {
-	return Write{Op: step.Op, Key: step.Key, Value: step.Value, Expected: step.Expected, Delta: step.Delta, Options: step.Options}
+	return Write{Op: step.Op, Key: step.Key, Value: step.Value, Expected: step.Expected, Delta: step.Delta, Options: step.Options, renames: step.Anchor != ""}
 }
 
 // holds tests c on a key that holds v. digests has those that earlier conditions have needed, by key.

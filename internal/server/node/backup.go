@@ -53,6 +53,8 @@ func (n backupNode) Locate(key []byte) (ranges.Route, bool) { return n.h.control
 
 func (n backupNode) Agreed(own clock.Time) clock.Time { return n.h.anyLoop.Agreed(own) }
 
+func (n backupNode) Margin(now clock.Time) time.Duration { return n.h.anyLoop.Margin(now) }
+
 func (n backupNode) PaceOut(ctx context.Context) error { return n.h.snapshots.PaceOut(ctx) }
 
 func (n backupNode) PaceIn(ctx context.Context) error { return n.h.snapshots.PaceIn(ctx) }

@@ -42,6 +42,8 @@ func (n programNode) Agreed(own clock.Time) clock.Time { return n.anyLoop.Agreed
 
 func (n programNode) ClusterVersion() version.Version { return n.control.ClusterVersion() }
 
+func (n programNode) Margin(now clock.Time) time.Duration { return n.anyLoop.Margin(now) }
+
 func (n programNode) SpanOf(key []byte) ranges.Span {
 	if route, known := n.control.RouteOf(key); known {
 		return route.Desc.Span

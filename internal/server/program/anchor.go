@@ -8,6 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 const (
@@ -60,9 +61,9 @@ func decodeAnchor(a wire.Anchor) anchor {
 }
 
 // carry returns the time to live and the anchor of a key that is renamed, if it had these by now.
-// That time is negative if it is up.
-func (as *anchors) carry(ttl time.Duration, a wire.Anchor, now clock.Time) (time.Duration, wire.Anchor) {
-	gain := ttl - clock.Passed(ttl) // Of a clock that runs fast.
+// That time is negative if it is up. margin is Node.Margin.
+func (as *anchors) carry(ttl time.Duration, a wire.Anchor, now clock.Time, margin time.Duration) (time.Duration, wire.Anchor) {
+	gain := ttl - clock.Passed(ttl) + min(clock.MostGained(ttl), margin) // Of a clock that runs fast.
 	due := now.Add(ttl + gain + rounding)
 	next := anchor{note: note{as.id & idMask, due}}
 	switch seen := decodeAnchor(a); {
@@ -110,7 +111,7 @@ func (k *Keys) Rename(from, to []byte) error {
 		if seen != "" { // A new time to live may happen to give the same deadline.
 			k.conditions = append(k.conditions, wire.Condition{Test: wire.HasAnchor, Key: from, Value: []byte(seen)})
 		}
-		old.renamed.TTL, old.renamed.Anchor = k.runner.anchors.carry(old.TTL, seen, k.runner.node.Agreed(clock.Now()))
+		old.renamed = k.runner.rename(old.TTL, statemachine.MarginOf(k.view[string(from)].deadline), seen)
 	}
 	for _, step := range []wire.Step{{Op: wire.DeleteIfPresent, Key: from}, {Op: wire.Put, Key: to, Value: old.Value, Options: wire.Options{TTL: old.TTL}}} {
 		if _, err := k.Take(step); err != nil {
@@ -119,6 +120,17 @@ func (k *Keys) Rename(from, to []byte) error {
 	}
 	k.used[string(to)].renamed = old.renamed
 	return nil
+}
+
+// rename returns the renaming of a key that has ttl left as clients are told it, and a margin besides. Its range's
+// clock may have used that up, so the key keeps it, unless the anchor shows that its time is up sooner.
+func (r *Runner) rename(ttl, margin time.Duration, a wire.Anchor) renaming {
+	now := clock.Now()
+	left, a := r.anchors.carry(ttl+margin, a, r.node.Agreed(now), r.node.Margin(now))
+	if left < 0 {
+		return renaming{TTL: left}
+	}
+	return renaming{statemachine.WithMargin(min(ttl, left, wire.MaxTTL-2*margin), max(left-ttl, 0)), a}
 }
 
 // A renaming is what a key is to be committed with, in place of the time to live that its run sees. No key expires during a run.

@@ -25,7 +25,7 @@ func TestAKeyThatIsRenamedThroughManyNodesEndsOnTime(t *testing.T) {
 			local := clock.Time(time.Duration(id)*time.Hour + now + time.Duration(id%2)*(now/2000))
 			var ttl time.Duration
 			all[id].id = uint64(id)
-			ttl, anchor = all[id].carry(deadline-now, anchor, local)
+			ttl, anchor = all[id].carry(deadline-now, anchor, local, 0)
 			now += rename
 			deadline = now + ttl
 		}
@@ -42,7 +42,7 @@ func renameUntilGone(t *testing.T, next func() *anchors) {
 	var now, ttl time.Duration
 	var anchor wire.Anchor
 	for deadline, node := life, new(anchors); now < deadline && now < 2*life; node = next() {
-		ttl, anchor = node.carry(deadline-now, anchor, clock.Time(time.Duration(node.id)*time.Hour+now))
+		ttl, anchor = node.carry(deadline-now, anchor, clock.Time(time.Duration(node.id)*time.Hour+now), 0)
 		now += rename
 		deadline = now + ttl
 	}
@@ -58,8 +58,8 @@ func TestRenamesAddNothingUpOnNodesThatForgetTheKey(t *testing.T) {
 		for i := range all {
 			all[i].id = uint64(1 + i)
 			for other := range 2*keptAnchors + 1 {
-				_, a := new(anchors).carry(time.Hour, "", clock.Time(other))
-				all[i].carry(time.Hour, a, 1)
+				_, a := new(anchors).carry(time.Hour, "", clock.Time(other), 0)
+				all[i].carry(time.Hour, a, 1, 0)
 			}
 		}
 		renameUntilGone(t, func() *anchors {
@@ -78,7 +78,7 @@ func TestRenamesByStrangersAddOnlyTheirOwnTime(t *testing.T) {
 	var anchor wire.Anchor
 	deadline := life
 	for id := range uint64(renames) {
-		ttl, anchor = (&anchors{id: 1 + id}).carry(deadline-now, anchor, clock.Time(time.Duration(id)*time.Hour+now))
+		ttl, anchor = (&anchors{id: 1 + id}).carry(deadline-now, anchor, clock.Time(time.Duration(id)*time.Hour+now), 0)
 		now += rename
 		deadline = now + ttl
 	}

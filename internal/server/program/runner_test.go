@@ -36,6 +36,8 @@ func (slowNode) Agreed(own clock.Time) clock.Time { return own }
 
 func (slowNode) ClusterVersion() version.Version { return version.Binary }
 
+func (slowNode) Margin(now clock.Time) time.Duration { return 0 }
+
 func (slowNode) SpanOf(key []byte) ranges.Span {
 	return ranges.Span{Start: string(key), End: string(key) + "\x00"}
 }

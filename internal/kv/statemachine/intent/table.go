@@ -34,7 +34,7 @@ type Lock struct {
 	shelvedBytes int // The length of the Value that a shelved intent lacks.
 }
 
-// anchored is set in a stored deadline that an anchor follows. Deadlines are whole milliseconds.
+// anchored is set in a stored deadline that an anchor follows. Deadlines are whole microseconds.
 const anchored = time.Nanosecond
 
 // StoreDeadline returns the stored form of a deadline, which says whether it has an anchor.
