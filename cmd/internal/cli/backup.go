@@ -69,7 +69,7 @@ is interrupted, the same command resumes it. Clients are refused until it has fi
 With --prefix it loads only the keys that begin so, into a cluster that goes on serving.
 It changes no key that exists. To undo a mistake, restore --into another prefix, and compare.
 
-From redis://HOST:PORT, this command itself copies the strings and their times to live.
+From redis://HOST:PORT, this command itself copies the keys and their times to live.
 Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
 
 ` + backupPlaces,
@@ -105,7 +105,7 @@ Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.
 	// These two gain an import that would otherwise be refused. They are off because the cluster is then no exact copy of the source.
 	// Turn them on to join several sources, or once the keys that are left out are known to be needless. See journal/decisions/buckets-and-imports.md.
 	cmd.Flags().BoolVar(&fromRedis.Add, "add", false, "from Redis, or with --prefix: allow a target that has keys, and copy those that it lacks")
-	cmd.Flags().BoolVar(&fromRedis.SkipUnsupported, "skip-unsupported", false, "from Redis: leave out keys of other types, and those that are too large")
+	cmd.Flags().BoolVar(&fromRedis.SkipUnsupported, "skip-unsupported", false, "from Redis: leave out the keys that Drover cannot hold, such as those that are too large")
 	cmd.Flags().StringVar((*string)(&prefix.From), "prefix", "", "restore only the keys that begin with `PREFIX`, while the cluster serves")
 	cmd.Flags().StringVar((*string)(&prefix.Into), "into", "", "give those keys this `PREFIX` in place of their own")
 	cmd.MarkFlagsMutuallyExclusive("prefix", "check")

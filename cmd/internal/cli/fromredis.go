@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/drover-kv/drover/internal/backup/fromredis"
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 // copyFromRedis completes and runs c.
@@ -23,6 +24,16 @@ func copyFromRedis(ctx context.Context, t *Target, url string, asJSON bool, c fr
 		return err
 	}
 	defer c.To.Close()
+	admin, err := t.Admin()
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	status, err := Ask(ctx, admin.Status)
+	if err != nil {
+		return err
+	}
+	c.Collections = status.Version >= version.Collections
 	began, display := time.Now(), newProgressDisplay(asJSON)
 	c.Report = display.show
 	r, err := c.Run(ctx)

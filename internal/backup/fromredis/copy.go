@@ -1,4 +1,4 @@
-// Package fromredis copies the strings of a running Redis, with their times to live, into a cluster. It is an ordinary client of both.
+// Package fromredis copies the keys of a running Redis, with their times to live, into a cluster. It is an ordinary client of both.
 package fromredis
 
 import (
@@ -32,7 +32,9 @@ type Copy struct {
 	// SkipUnsupported leaves out what Drover cannot hold. It is off so that nothing is left behind unseen.
 	// See journal/decisions/buckets-and-imports.md for both.
 	SkipUnsupported bool
-	Report          func(job.Progress)
+	// Collections says that the cluster's version allows those.
+	Collections bool
+	Report      func(job.Progress)
 }
 
 // A Result is what a Copy did.
@@ -76,6 +78,7 @@ func (m Misfits) String() string {
 // Run looks at every key before it writes any.
 func (c Copy) Run(ctx context.Context) (Result, error) {
 	defer context.AfterFunc(ctx, func() { c.From.Close() })() // The library heeds only deadlines while it awaits a reply.
+	c.From.collections = c.Collections
 	shard, others, err := c.From.extent(ctx)
 	if err != nil {
 		return Result{}, fmt.Errorf("%s: %w", c.From.Name, cmp.Or(ctx.Err(), err))
@@ -158,7 +161,7 @@ func (c Copy) load(ctx context.Context, total int64) (Result, error) {
 // write offers again what the cluster has no room for, until it has taken nothing for as long as a call may last.
 func (c Copy) write(ctx context.Context, page []entry) (done Result, _ error) {
 	for advanced := time.Now(); ; {
-		refused, err := c.offer(page, &done)
+		refused, err := c.offer(ctx, page, &done)
 		if len(refused) < len(page) {
 			advanced = time.Now()
 		}
@@ -172,16 +175,12 @@ func (c Copy) write(ctx context.Context, page []entry) (done Result, _ error) {
 }
 
 // offer counts a time to live from when it arrives, so a key ends a little later than at the source, and never sooner.
-func (c Copy) offer(page []entry, done *Result) (refused []entry, failure error) {
+func (c Copy) offer(ctx context.Context, page []entry, done *Result) (refused []entry, failure error) {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	calls.Add(len(page))
 	for _, e := range page {
-		op := client.PutIfAbsent([]byte(e.key), e.value)
-		if e.ttl != forever {
-			op = op.WithTTL(time.Duration(min(e.ttl, wire.MaxTTL.Milliseconds())) * time.Millisecond)
-		}
-		c.To.Start(op, 0, func(r client.Result, err error) {
+		c.start(ctx, e, func(added bool, err error) {
 			defer calls.Done()
 			mu.Lock()
 			defer mu.Unlock()
@@ -190,7 +189,7 @@ func (c Copy) offer(page []entry, done *Result) (refused []entry, failure error)
 				return
 			}
 			failure = cmp.Or(failure, err)
-			if r.OK {
+			if added {
 				done.Keys, done.Bytes = done.Keys+1, done.Bytes+int64(len(e.key))+e.size
 			} else {
 				done.Present++
@@ -199,4 +198,28 @@ func (c Copy) offer(page []entry, done *Result) (refused []entry, failure error)
 	}
 	calls.Wait()
 	return refused, failure
+}
+
+// start writes an entry unless its key exists.
+func (c Copy) start(ctx context.Context, e entry, done func(added bool, _ error)) {
+	key, value := []byte(e.key), e.value
+	if e.isCollection() {
+		value = e.stored[e.key]
+	}
+	op := client.PutIfAbsent(key, value)
+	if e.ttl != forever {
+		op = op.WithTTL(time.Duration(min(e.ttl, wire.MaxTTL.Milliseconds())) * time.Millisecond)
+	}
+	if len(e.stored) <= 1 {
+		c.To.Start(op, 0, func(r client.Result, err error) { done(r.OK, err) })
+		return
+	}
+	ops := []client.Op{op}
+	for page, content := range e.stored {
+		if page != e.key {
+			ops = append(ops, client.Put([]byte(page), content))
+		}
+	}
+	r, err := c.To.Commit(ctx, client.If(client.Absent(key)).Then(ops...))
+	done(r.OK, err)
 }

@@ -31,6 +31,8 @@ type Source struct {
 	db    *redis.Client
 	first standing // When extent asked.
 	last  standing
+
+	collections bool // The target can take them.
 }
 
 type entry struct {
@@ -38,6 +40,9 @@ type entry struct {
 	size      int64
 	value     []byte
 	ttl       int64 // In milliseconds.
+
+	stored map[string][]byte // The head and the pages of a collection.
+	unfit  string            // Why that cannot be copied.
 }
 
 // IsURL reports whether text is meant for Open.
@@ -99,6 +104,9 @@ func (s *Source) walk(ctx context.Context, values bool, visit func([]entry) erro
 			return err
 		}
 		page, err := s.describe(ctx, keys)
+		if err == nil && !values {
+			err = s.readCollections(ctx, page, false)
+		}
 		for err == nil && len(page) > 0 {
 			n := len(page)
 			if values {
@@ -131,6 +139,9 @@ func (s *Source) describe(ctx context.Context, keys []string) ([]entry, error) {
 			return nil, err
 		}
 		page[i] = entry{key: key, kind: kinds[i].Val(), size: sizes[i].Val()}
+		if page[i].isCollection() && !s.collections {
+			page[i].unfit = "of the type " + page[i].kind + ", which waits for `drover upgrade finish`"
+		}
 	}
 	return page, nil
 }
@@ -140,7 +151,9 @@ func (s *Source) fill(ctx context.Context, page []entry) (n int, err error) {
 	pipe := s.db.Pipeline()
 	values, ttls := map[int]*redis.StringCmd{}, map[int]*redis.Cmd{}
 	for bytes, room := int64(0), s.last.pageBytes(); n < len(page) && bytes < room; n++ {
-		if e := page[n]; e.objection() == "" {
+		if e := page[n]; e.isCollection() {
+			bytes += pageBytes / collectionsAtOnce // Its size is not known yet.
+		} else if e.objection() == "" {
 			values[n], ttls[n] = pipe.Get(ctx, e.key), pipe.Do(ctx, "pttl", e.key)
 			bytes += e.size
 		}
@@ -157,7 +170,7 @@ func (s *Source) fill(ctx context.Context, page []entry) (n int, err error) {
 			page[i].kind = "none"
 		}
 	}
-	return n, nil
+	return n, s.readCollections(ctx, page[:n], true)
 }
 
 // walkInOrder reads a Drover from before release 0.1.0, which has neither SCAN nor keys that expire.
@@ -185,12 +198,16 @@ func (s *Source) walkInOrder(ctx context.Context, visit func([]entry) error) err
 // objection says why Drover cannot hold the entry, or is empty.
 func (e entry) objection() string {
 	switch {
-	case e.kind != "string" && e.kind != "none":
+	case e.unfit != "":
+		return e.unfit
+	case e.kind != "string" && e.kind != "none" && !e.isCollection():
 		return "of the type " + e.kind
 	case e.key == "" || len(e.key) > wire.MaxKeyBytes:
 		return "with a key that is empty or over 4 KiB"
-	case e.size > wire.MaxValueBytes:
+	case e.size > wire.MaxValueBytes && !e.isCollection():
 		return "with a value of over 1 MiB"
+	case wire.IsHead(e.value) || wire.IsPage([]byte(e.key)):
+		return "with bytes that are reserved for collections"
 	}
 	return ""
 }

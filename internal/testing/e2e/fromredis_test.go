@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"maps"
 	"net"
 	"os/exec"
+	"reflect"
 	"strconv"
 	"strings"
 	"testing"
@@ -67,11 +69,11 @@ func TestARestoreCopiesARunningRedis(t *testing.T) {
 	db, ctx := realRedis(t, "s3cret"), testContext(t)
 	url, data := "redis://:s3cret@"+db.Options().Addr, fillThrough(t, db)
 	check(t, db.Expire(ctx, key(1), time.Hour).Err())
-	check(t, db.HSet(ctx, "cart", "a", "b").Err())
+	check(t, db.XGroupCreateMkStream(ctx, "cart", "group", "$").Err())
 	check(t, db.Set(ctx, "huge", strings.Repeat("x", 1<<20+1), 0).Err())
 
 	c.refuses("WRONGPASS", "restore", "--from", "redis://:wrong@"+db.Options().Addr)
-	c.refuses(`1 of the type hash, such as "cart"; 1 with a value of over 1 MiB, such as "huge"`, "restore", "--from", url)
+	c.refuses(`1 with a stream that has consumer groups, such as "cart"; 1 with a value of over 1 MiB, such as "huge"`, "restore", "--from", url)
 	if out := c.run("restore", "--from", url, "--skip-unsupported"); strings.Contains(out, "s3cret") || !strings.Contains(out, "Copied 2,542 keys") {
 		t.Errorf("it printed %s", out)
 	}
@@ -90,6 +92,60 @@ func TestARestoreCopiesARunningRedis(t *testing.T) {
 	c.run("restore", "--from", url, "--skip-unsupported", "--add")
 	if !maps.Equal(c.contents(), data) {
 		t.Error("--add did not copy just what was lacking")
+	}
+}
+
+func TestARestoreCopiesTheCollectionsOfRedis(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1, Dir: localtest.MemoryDir(t)})
+	from, ctx := realRedis(t, ""), testContext(t)
+	reads := map[string][]any{}
+	for _, n := range []int{3, 1000} {
+		pipe, name := from.Pipeline(), func(kind string) string { return kind + strconv.Itoa(n) }
+		for i := range n {
+			pipe.HSet(ctx, name("hash"), key(i), i)
+			pipe.SAdd(ctx, name("set"), i)
+			pipe.ZAdd(ctx, name("zset"), redis.Z{Score: 1 / float64(i), Member: key(i)})
+			pipe.LPush(ctx, name("list"), i%7)
+			pipe.Do(ctx, "xadd", name("stream"), i+1, "z", i, "a", "")
+		}
+		pipe.Do(ctx, "xdel", name("stream"), n)
+		pipe.Expire(ctx, name("list"), time.Hour)
+		_, err := pipe.Exec(ctx)
+		check(t, err)
+		reads[name("hash")], reads[name("set")] = []any{"hmget", name("hash"), key(0), key(n - 1), key(n)}, []any{"zunion", 1, name("set")}
+		reads[name("zset")], reads[name("list")] = []any{"zrange", name("zset"), 0, -1, "withscores"}, []any{"lrange", name("list"), 0, -1}
+		reads[name("stream")] = []any{"xrange", name("stream"), "-", "+"}
+	}
+	for range 13 {
+		check(t, from.RPush(ctx, "long", strings.Repeat("x", 1_000_000)).Err())
+	}
+	url := "redis://" + from.Options().Addr
+	c.refuses(`1 with a collection of over 12 MiB, such as "long"`, "restore", "--from", url)
+	c.prints("Copied 10 keys", "restore", "--from", url, "--skip-unsupported")
+
+	to := redis.NewClient(&redis.Options{Addr: c.Node(0).RESP, ReadTimeout: hangTimeout})
+	defer to.Close()
+	for name, read := range reads {
+		eventually(t, func() error {
+			if got, want := to.Do(ctx, read...), from.Do(ctx, read...); got.Err() != nil || !reflect.DeepEqual(got.Val(), want.Val()) {
+				return fmt.Errorf("%s has %.200s", name, got)
+			}
+			return nil
+		})
+	}
+	if ttl, fields := to.TTL(ctx, "list1000").Val(), to.HLen(ctx, "hash1000").Val(); ttl <= 0 || ttl > time.Hour || fields != 1000 {
+		t.Errorf("the list has %v to live, and the hash %d fields", ttl, fields)
+	}
+	if err := to.Do(ctx, "xadd", "stream3", 3, "f", "v").Err(); err == nil {
+		t.Error("a stream takes an ID that it has had")
+	}
+	c.refuses("holds a Redis zset", "get", "zset1000")
+	if got, want := c.run("scan", "hash", "s", "--limit", "3"), "hash1000\t(Redis hash)\nhash3\t(Redis hash)\nlist1000\t(Redis list)\n"; got != want {
+		t.Errorf("scan printed %q", got)
+	}
+	if got, want := c.run("scan", "hash", "list2", "--reverse"), "list1000\t(Redis list)\nhash3\t(Redis hash)\nhash1000\t(Redis hash)\n"; got != want {
+		t.Errorf("scan --reverse printed %q", got)
 	}
 }
 
