@@ -95,6 +95,9 @@ type Wait struct {
 	ids  [][]byte // Of an XREAD, within its arguments.
 }
 
+// MayBlock reports whether Wait is not nil for some arguments.
+func (cmd *Command) MayBlock() bool { return cmd.Name[0] == 'b' || cmd.Name == "xread" }
+
 // Wait returns nil unless the command blocks. If it has a mistake, Run reports that either way.
 func (cmd *Command) Wait(args [][]byte) *Wait {
 	w, timeout := &Wait{Keys: cmd.Keys(args), kind: listKind}, args[len(args)-1]

@@ -27,8 +27,10 @@ type atom struct {
 	from    sender     // If that is a plain read of a collection.
 	watches []*watch   // Those that a WATCH begins.
 
+	packed []*verb // Those of the commands that it carries out together. See pack.
+
 	publishes bool // It is a PUBLISH, whose key no client may name.
-	hidesNil  bool // It is a run of a command that blocks, and has no reply if it finds nothing.
+	hidesNil  bool // Nil is no reply: it is a pack, or a run of a command that blocks.
 
 	keyQueue *router.KeyQueue // Of its part.
 }

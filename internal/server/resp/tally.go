@@ -49,9 +49,19 @@ type groupKey struct {
 }
 
 func (t *tally) add(c *command, observe func(Replies)) {
-	key := groupKey{verb: c.verb, readAt: c.readAt, failed: c.failed}
+	if !c.isPack() {
+		t.addAs(c.verb, c, observe)
+		return
+	}
+	for _, v := range c.atom.packed[:c.replies()] {
+		t.addAs(v, c, observe)
+	}
+}
+
+func (t *tally) addAs(v *verb, c *command, observe func(Replies)) {
+	key := groupKey{verb: v, readAt: c.readAt, failed: c.failed}
 	switch {
-	case c.verb == nil && c.failed == "":
+	case v == nil && c.failed == "":
 		return // A blank line.
 	case c.shape == literal:
 	case c.op.Writes():

@@ -160,7 +160,7 @@ func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
 		}
 	}
 	if slices.ContainsFunc(members, func(m *command) bool { return m.shape == ofProgram }) {
-		return c.newProgram(conditions, t.queued, members, true)
+		return newProgram(conditions, t.queued, members, c.sender(), asExec)
 	}
 	cmd := newAtom(conditions, members...)
 	if cmd.atom != nil {
