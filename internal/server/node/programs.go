@@ -24,13 +24,42 @@ func (n programNode) Start(req wire.Request, timeout time.Duration, done func(wi
 	n.betweenRanges.Start(req, timeout, done)
 }
 
-func (n programNode) Guess(key []byte) (value []byte, found, known bool) {
+func (n programNode) Guess(key []byte, fromDisk bool) (value []byte, found, known bool) {
 	route, routed := n.control.RouteOf(key)
 	if !routed {
 		return nil, false, false
 	}
-	resp, _, lookup := n.store.Peek(&wire.Request{Op: wire.Get, Range: route.Desc.ID, Key: key}, nil, clock.Now())
-	return resp.Value, resp.Code == wire.OK, lookup == replica.Answered
+	req := &wire.Request{Op: wire.Get, Range: route.Desc.ID, Key: key}
+	resp, _, lookup := n.store.Peek(req, nil, clock.Now())
+	known = lookup == replica.Answered
+	if lookup == replica.Uncached && fromDisk {
+		resp, known = n.fetchSoon(req)
+	}
+	return resp.Value, resp.Code == wire.OK, known
+}
+
+// A guess waits so long for the disk at most, and so many may wait for it at once. Beyond that a program makes an ordinary read, which can set it aside.
+const maxGuessWait, maxDiskGuesses = 10 * time.Millisecond, 8
+
+func (n programNode) fetchSoon(req *wire.Request) (_ wire.Response, known bool) {
+	if n.diskGuesses.Add(1) > maxDiskGuesses {
+		n.diskGuesses.Add(-1)
+		return wire.Response{}, false
+	}
+	answer := make(chan wire.Response, 1)
+	go func() {
+		defer close(answer)
+		defer n.diskGuesses.Add(-1)
+		if resp, _, lookup, err := n.store.Fetch(req, nil); err == nil && lookup == replica.Answered { // The read will meet any error again.
+			answer <- resp
+		}
+	}()
+	select {
+	case resp, known := <-answer:
+		return resp, known
+	case <-time.After(maxGuessWait):
+		return wire.Response{}, false
+	}
 }
 
 func (n programNode) Submit(req *wire.Request, done func(wire.Response)) {

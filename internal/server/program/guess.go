@@ -3,6 +3,7 @@ package program
 import (
 	"errors"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -15,11 +16,14 @@ var errGuessed = errors.New("the reply rests on values that are neither confirme
 
 // guess puts a key in the view if this node has it at hand. It does so only in the range of the first key, which the Commit needs anyway.
 // Whether any other answers must show in a read, which holds up no queue. See setAside.
-func (k *Keys) guess(key []byte) (known bool, _ error) {
+// Only a key that is needed alone may come from the disk, since reads go side by side and guesses do not.
+func (k *Keys) guess(key []byte, alone bool) (known bool, _ error) {
 	if k.job.wary || !k.runner.node.SpanOf(k.job.req.Key).Contains(key) {
 		return false, nil
 	}
-	value, found, known := k.runner.node.Guess(key)
+	began := clock.Now()
+	value, found, known := k.runner.node.Guess(key, alone && began < k.until)
+	k.waited += clock.Now().Sub(began)
 	if !known {
 		return false, nil
 	}

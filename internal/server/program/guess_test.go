@@ -26,7 +26,7 @@ type guessingNode struct {
 	reads, commits int
 }
 
-func (n *guessingNode) Guess([]byte) ([]byte, bool, bool) {
+func (n *guessingNode) Guess([]byte, bool) ([]byte, bool, bool) {
 	return []byte(n.guess), n.guess != "", true
 }
 

@@ -30,7 +30,7 @@ func (slowNode) Submit(_ *wire.Request, done func(wire.Response)) {
 	done(wire.Response{Value: wire.AppendOutcome(nil, 0, wire.Outcome{Value: []byte("done")})})
 }
 
-func (slowNode) Guess([]byte) (_ []byte, found, known bool) { return nil, false, false }
+func (slowNode) Guess([]byte, bool) (_ []byte, found, known bool) { return nil, false, false }
 
 func (slowNode) Agreed(own clock.Time) clock.Time { return own }
 

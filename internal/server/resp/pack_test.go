@@ -1,0 +1,98 @@
+package resp
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+// countingPrograms returns a frontend whose programs end with what fail returns.
+func countingPrograms(t *testing.T, fail func() error) (*frontend, *atomic.Int64) {
+	programs := new(atomic.Int64)
+	return open(t, func(d *frontend) {
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if req.Op != wire.Evaluate {
+				return nil
+			}
+			programs.Add(1)
+			return fail()
+		}
+	}), programs
+}
+
+func TestPipelinedProgramsOnOneKeyShareACommit(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, programs := countingPrograms(t, func() error { return nil })
+		var observed atomic.Int64
+		d.Observe = func(r Replies) { observed.Add(map[bool]int64{true: int64(r.Count)}[r.Command == "rpush"]) }
+		d.dial().script(`RPUSH q a => 1
+			RPUSH q b => 2
+			HSET q f v => -WRONGTYPE
+			EVAL error(1) 1 q => -ERR
+			LRANGE q 0 -1 => ['a' 'b']
+			RPOPLPUSH q r => 'b'
+			LPOP q => 'a'
+			LPOP q => nil
+			TYPE r => list
+			RPUSH r c => 2
+			RPUSH r => -ERR
+			RPUSH s d => 1`)
+		if programs.Load() != 3 || observed.Load() != 5 {
+			t.Errorf("there were %d programs, and %d pushes were observed", programs.Load(), observed.Load())
+		}
+	})
+}
+
+func TestNoPackIsSentBeforeTheUpgradeIsFinished(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, programs := countingPrograms(t, func() error { return nil })
+		d.fake.version = version.Previous
+		d.dial().script("EVAL return(1) 1 k => 1\nEVAL return(2) 1 k => 2")
+		if programs.Load() != 2 {
+			t.Errorf("there were %d programs", programs.Load())
+		}
+	})
+}
+
+func TestAPackWaitsForNoInput(t *testing.T) {
+	c := open(t, nil).dial()
+	c.sendRaw("RPUSH q a\r\nRPUSH q b\r\n*3\r\n$5\r\nRPU")
+	c.expect("1", "2")
+	c.sendRaw("SH\r\n$1\r\nq\r\n$1\r\nc\r\n")
+	c.expect("3")
+}
+
+func TestALimitEndsOnlyTheMemberOfAPackThatPassesIt(t *testing.T) {
+	c := open(t, nil).dial()
+	c.sendRaw(encode("RPUSH", "q", "a") + encode("EVAL", "redis.call('rpush', 'q', 'lost') string.rep('x', 1e9)", "1", "q") + encode("RPUSH", "q", "b"))
+	c.expect("1", "-ERR", "2")
+	long := strings.Repeat("x", maxPackReplyBytes/2)
+	for i := range 3 {
+		c.sendRaw(encode("LPUSH", "q", long))
+		c.expect(fmt.Sprint(3 + i))
+	}
+	c.send(slices.Repeat([]string{"LPOP q"}, 6)...)
+	c.expect("'"+long+"'", "'"+long+"'", "'"+long+"'", "'a'", "'b'", "nil")
+}
+
+func TestAPackThatFailsFailsEachMemberAndBarsItsKeys(t *testing.T) {
+	for want, err := range map[string]error{"-TRYAGAIN": router.ErrNotApplied, "-UNKNOWN": router.ErrUnknown} {
+		bubble.Test(t, func(t *testing.T) {
+			d, programs := countingPrograms(t, func() error { return err })
+			c := d.dial()
+			c.send("RPUSH q a", "RPOPLPUSH q r", "RPUSH q b", "DEL r", "SET other 1")
+			c.expect(want, want, want, "-TRYAGAIN", "OK")
+			if programs.Load() != 1 {
+				t.Errorf("there were %d programs", programs.Load())
+			}
+		})
+	}
+}
