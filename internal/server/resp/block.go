@@ -192,6 +192,7 @@ type claim struct {
 
 func (b *blocked) add(wait *collection.Wait) *waiter {
 	w := &waiter{wake: make(chan struct{}, 1), takes: wait.Takes()}
+	b.server.figures.blocked.Add(1)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i, wanted := range wait.Claims() {
@@ -209,6 +210,7 @@ func (b *blocked) add(wait *collection.Wait) *waiter {
 }
 
 func (b *blocked) remove(w *waiter) {
+	b.server.figures.blocked.Add(-1)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, c := range w.claims {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -363,11 +364,29 @@ func TestAScanCanGoOnAfterTheLongestKey(t *testing.T) {
 	c.expect("OK", "['z' '1']")
 }
 
+func TestInlineCommandsAreSplitAsRedisSplitsThem(t *testing.T) {
+	c, long := open(t, nil).dial(), strings.Repeat("x", maxInlineBytes-len("SET k \r\n"))
+	for typed, meant := range map[string]string{
+		long: long, "HTTP/1.1": "HTTP/1.1", `depot="York"`: "depot=York", `a='b "c"'`: `a=b "c"`, "\v\"\\x41\"\f": "A", "\xff\xfe": "\xff\xfe",
+	} {
+		c.send("SET k "+typed, "GET k")
+		c.expect("OK", "'"+meant+"'")
+	}
+}
+
+func TestInfoHasWhatToolsRead(t *testing.T) {
+	c := open(t, func(d *frontend) { d.fake.estimate = 42 }).dial()
+	c.eventually("INFO", func(reply string) bool {
+		return !slices.ContainsFunc([]string{"db0:keys=42,", "used_memory:", "blocked_clients:0", "total_connections_received:1", "total_commands_processed:"},
+			func(field string) bool { return !strings.Contains(reply, field) }) && !strings.Contains(reply, "processed:0")
+	})
+}
+
 func TestGarbageAndHTTPEndTheConnection(t *testing.T) {
 	d := open(t, nil)
 	for _, text := range []string{
 		"POST / HTTP/1.1", "GET /x HTTP/1.1", "host: example.com", "*1\r\n$99999999999999999999", "*x",
-		"*1\r\n+PING", "*1\r\n$-1", "*1\r\n$1\r\nab", `GET "a`, strings.Repeat("a", readBufferBytes),
+		"*1\r\n+PING", "*1\r\n$-1", "*1\r\n$1\r\nab", `GET "a`, strings.Repeat("a", maxInlineBytes),
 	} {
 		c := d.dial()
 		c.send("PING", text, "SET a 1")

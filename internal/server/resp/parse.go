@@ -4,15 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"io"
-	"slices"
-	"strconv"
 
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 const (
-	// readBufferBytes is also the longest inline command.
 	readBufferBytes = 16 << 10
+	maxInlineBytes  = 64 << 10 // With the end of the line.
 
 	maxArgs         = 1 << 14
 	maxCommandBytes = 16 << 20
@@ -92,13 +90,13 @@ func (p *parser) next() ([][]byte, error) {
 		return p.take(length, size)
 	}
 	p.args = p.args[:0]
+	if first, _ := p.in.Peek(1); first[0] != '*' {
+		p.inlined = true
+		return p.inline()
+	}
 	line, err := p.line()
 	if err != nil {
 		return nil, err
-	}
-	if len(line) == 0 || line[0] != '*' {
-		p.inlined = true
-		return p.inline(line)
 	}
 	if string(line) == "*-1" {
 		return nil, nil
@@ -162,7 +160,7 @@ func (p *parser) take(length, size int) ([][]byte, error) {
 func (p *parser) line() ([]byte, error) {
 	line, err := p.in.ReadSlice('\n')
 	if err == bufio.ErrBufferFull {
-		return nil, protocolError("too big inline request")
+		return nil, protocolError("too big count string")
 	} else if err != nil {
 		return nil, err
 	}
@@ -240,78 +238,4 @@ func (p *parser) bulk(size int, keep bool) (err error) {
 	}
 	_, err = p.in.Discard(2)
 	return err
-}
-
-// inline parses a command as a person types it: words, which may be quoted.
-func (p *parser) inline(line []byte) ([][]byte, error) {
-	if isHTTP(line) {
-		return nil, errHTTP
-	}
-	if len(line) > 0 && line[0] < ' ' && line[0] != '\t' && line[0] != '\r' {
-		return nil, errBinary
-	}
-	size := len(line)
-	for {
-		line = bytes.TrimLeft(line, " \t")
-		if len(line) == 0 {
-			break
-		}
-		word, rest, ok := cutWord(line)
-		if !ok {
-			return nil, protocolError("unbalanced quotes in request")
-		}
-		p.args, line = append(p.args, word), rest
-	}
-	if err := p.reserve(size + argOverhead*len(p.args)); err != nil {
-		return nil, p.drop(err)
-	}
-	return p.args, nil
-}
-
-func isHTTP(line []byte) bool {
-	startsWith := func(prefix string) bool {
-		return len(line) >= len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix))
-	}
-	return startsWith("POST ") || startsWith("Host:") ||
-		bytes.HasSuffix(line, []byte(" HTTP/1.1")) || bytes.HasSuffix(line, []byte(" HTTP/1.0"))
-}
-
-// cutWord returns a copy of the word that line starts with, and what follows it.
-func cutWord(line []byte) (word, rest []byte, ok bool) {
-	quote := line[0]
-	if quote != '"' && quote != '\'' {
-		end := bytes.IndexAny(line, " \t")
-		if end < 0 {
-			end = len(line)
-		}
-		return slices.Clone(line[:end]), line[end:], true
-	}
-	word = []byte{}
-	for i := 1; i < len(line); i++ {
-		c := line[i]
-		if c == quote {
-			rest = line[i+1:]
-			return word, rest, len(rest) == 0 || rest[0] == ' ' || rest[0] == '\t'
-		}
-		if c == '\\' && i+1 < len(line) && (quote == '"' || line[i+1] == quote) {
-			var used int
-			c, used = unescape(line[i+1:])
-			i += used
-		}
-		word = append(word, c)
-	}
-	return nil, nil, false
-}
-
-// unescape reads what follows a backslash.
-func unescape(text []byte) (c byte, used int) {
-	if text[0] == 'x' && len(text) >= 3 {
-		if n, err := strconv.ParseUint(string(text[1:3]), 16, 8); err == nil {
-			return byte(n), 3
-		}
-	}
-	if i := bytes.IndexByte([]byte("nrtba"), text[0]); i >= 0 {
-		return "\n\r\t\b\a"[i], 1
-	}
-	return text[0], 1
 }

@@ -117,6 +117,7 @@ type server struct {
 	pauses   *pauseWatch
 	unstored *unstored
 	roster   roster
+	figures  figures
 	blocked  *blocked
 	hub      *hub
 
@@ -138,9 +139,6 @@ func newServer(cfg Config) *server {
 	cfg.Quota = quota.OrDefault(cfg.Quota)
 	if cfg.ReplyBatcher == nil {
 		cfg.ReplyBatcher = new(ReplyBatcher)
-	}
-	if cfg.Observe == nil {
-		cfg.Observe = func(Replies) {}
 	}
 	if cfg.Connections == nil {
 		cfg.Connections = new(atomic.Int64)
@@ -185,5 +183,12 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 		default:
 			time.Sleep(50 * time.Millisecond) // Out of file descriptors, most likely.
 		}
+	}
+}
+
+func (s *server) observe(r Replies) {
+	s.figures.commands.Add(int64(r.Count))
+	if s.Observe != nil {
+		s.Observe(r)
 	}
 }

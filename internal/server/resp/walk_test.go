@@ -102,15 +102,22 @@ func TestASlowScanReturnsWhatItHasAndACursor(t *testing.T) {
 	})
 }
 
-func TestDBSizeCountsASmallDatabaseAndRefusesALargeOne(t *testing.T) {
+func TestDBSizeCountsForAsLongAsPagesComeAndItsClientWaits(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		for estimate, want := range map[int64]string{0: "3", 50: "3", 5 * maxCountedKeys: "3"} {
-			open(t, func(d *frontend) { d.fake.estimate = estimate }).dial().script("MSET a 1 b 2 c 3 => OK\nDBSIZE => " + want)
+		var pages atomic.Int32
+		c := open(t, func(d *frontend) {
+			d.budget, d.fake.estimate, d.fake.data = 100*time.Millisecond, 1e9, numberedKeys(2000)
+			d.fake.before = func(wire.Request, time.Duration) error { pages.Add(1); time.Sleep(d.budget / 20); return nil }
+		}).dial()
+		c.script("DBSIZE => 2000")
+		all := pages.Swap(0)
+		c.send("DBSIZE")
+		time.Sleep(10 * time.Millisecond)
+		c.Close()
+		time.Sleep(time.Minute)
+		if read := pages.Load(); read > all/2 {
+			t.Errorf("%d pages of %d were read for a client that had gone", read, all)
 		}
-		open(t, func(d *frontend) {
-			d.fake.estimate, d.fake.data = 5*maxCountedKeys, numberedKeys(1000)
-			d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(2 * moment); return nil }
-		}).dial().script("DBSIZE => -ERR")
 	})
 }
 
@@ -160,10 +167,6 @@ func TestDBSizeGivesNoEstimateForACountThatIsTooSlow(t *testing.T) {
 			d.budget, d.fake.estimate = 100*time.Millisecond, 7
 			d.fake.data = map[string][]byte{"a": nil, "b": nil, "c": nil}
 			d.fake.before = func(_ wire.Request, timeout time.Duration) error { time.Sleep(timeout); return nil }
-		}).dial().script("DBSIZE => -TRYAGAIN")
-		open(t, func(d *frontend) { // Here no page is slow.
-			d.budget, d.fake.data = 200*time.Millisecond, numberedKeys(1000)
-			d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget / 20); return nil }
 		}).dial().script("DBSIZE => -TRYAGAIN")
 	})
 }
@@ -255,11 +258,12 @@ func wantALargeDatabaseEstimated(t *testing.T, c *client) {
 	store(0, keys)
 	c.script(fmt.Sprint("DBSIZE => ", before+keys))
 	c.eventually("INFO keyspace", func(reply string) bool {
+		_, reply, _ = strings.Cut(reply, "estimated_keys:")
 		n, _ := strconv.Atoi(strings.TrimFunc(reply, func(r rune) bool { return r < '0' || r > '9' }))
 		return n > keys*3/4 && n < keys*5/4
 	})
-	store(keys, maxCountedKeys+batch)
-	c.script("DBSIZE => -ERR")
+	store(keys, 6*keys)
+	c.script(fmt.Sprint("DBSIZE => ", before+6*keys))
 }
 
 func TestPatterns(t *testing.T) {
