@@ -31,10 +31,27 @@ func fromEnvironment(f *pflag.Flag) error {
 	if strings.HasSuffix(value, "\r") { // Trimming it could turn a node to another directory.
 		return fmt.Errorf("%s ends with a carriage return: save the file that sets it with Unix line endings", name)
 	}
+	if slip := slipIn(value, f.Value.Type() == "string"); slip != "" {
+		return fmt.Errorf("%s %s, which its file has made part of the value: take that out, or give --%s on the command line", name, slip, f.Name)
+	}
 	if err := f.Value.Set(value); err != nil {
 		return fmt.Errorf("%s=%s: %w", name, value, err)
 	}
 	return nil
+}
+
+// slipIn names what a shell would have dropped from a value, but systemd or Docker keeps. To drop it here could turn
+// a node to another directory or zone. Only text can be wrong for its blanks, since lists and sizes lose theirs.
+func slipIn(value string, isText bool) string {
+	switch trimmed := strings.TrimSpace(value); {
+	case len(trimmed) >= 2 && strings.ContainsAny(trimmed[:1], `"'`) && trimmed[0] == trimmed[len(trimmed)-1]:
+		return "is in quotes"
+	case strings.Contains(value, " #") || strings.Contains(value, "\t#"):
+		return "ends with a comment"
+	case isText && trimmed != value:
+		return "begins or ends with a blank"
+	}
+	return ""
 }
 
 func trimEntries(f *pflag.Flag) error {

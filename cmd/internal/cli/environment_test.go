@@ -19,6 +19,11 @@ func TestVariablesAsPeopleSetThem(t *testing.T) {
 		{"join", " , ", "only empty entries"},
 		{"memory", "1,5GiB", "has a comma"},
 		{"dir", "/data\r", "carriage return"},
+		{"dir", `"/data"`, "is in quotes"},
+		{"dir", "/my data#2", `"/my data#2" <nil>`},
+		{"zone", "a # rack 1", "ends with a comment"},
+		{"zone", "a ", "with a blank"},
+		{"memory", "1GiB ", "<nil>"},
 	} {
 		t.Run(c.flag, func(t *testing.T) {
 			t.Setenv("DROVER_"+strings.ToUpper(c.flag), c.value)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
+
+	"github.com/drover-kv/drover/internal/base/cgroup"
 )
 
 // Parse reads a size such as 512MiB or 1.5 GB.
@@ -23,11 +25,11 @@ func Parse(text string) (int64, error) {
 }
 
 // Memory returns the lower of the machine's memory and the limit of this process's container, or zero if neither is known.
-func Memory() int64 { return lowest(memlimit.FromCgroup, memlimit.FromSystem) }
+func Memory() int64 { return lowest(memlimit.Limit(uint64(cgroup.Memory())), memlimit.FromSystem) }
 
 func lowest(limits ...memlimit.Provider) (bytes int64) {
 	for _, limit := range limits {
-		if n, err := limit(); err == nil && n <= math.MaxInt64 && (bytes == 0 || int64(n) < bytes) {
+		if n, err := limit(); err == nil && n > 0 && n <= math.MaxInt64 && (bytes == 0 || int64(n) < bytes) {
 			bytes = int64(n)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package cores says how many cores this process may run on. Unlike runtime.NumCPU, the answer
-// follows a change that is made while the process runs, by taskset or by a container's new cpuset.
+// follows a change that is made while the process runs, by taskset or by a container's new limit.
 // It also lets long work share its core promptly.
 package cores
 

@@ -1,22 +1,41 @@
 package cores
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"runtime"
+	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/drover-kv/drover/internal/base/cgroup"
 )
 
-// quota is the container's limit of CPU, rounded up to at least two cores. The runtime has read it, unless it was given GOMAXPROCS.
-var quota = quotaOf(runtime.GOMAXPROCS(0), runtime.NumCPU(), os.Getenv("GOMAXPROCS") != "")
+// quotaLife is for how long a reading of the control groups serves.
+const quotaLife = 5 * time.Second
 
-func quotaOf(processors, cores int, given bool) int {
-	if given || processors >= cores {
-		return math.MaxInt
+// A quota is a limit of CPU that may change while the process runs.
+type quota struct {
+	read func() float64 // Zero is no limit.
+
+	mu     sync.Mutex
+	readAt time.Time
+	limit  int
+}
+
+var ownQuota = quota{read: cgroup.Cores}
+
+// cores returns the limit, rounded up.
+func (q *quota) cores(now time.Time) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if now.Sub(q.readAt).Abs() >= quotaLife {
+		q.readAt, q.limit = now, cmp.Or(int(math.Ceil(q.read())), math.MaxInt)
 	}
-	return processors
+	return q.limit
 }
 
 // Usable returns how many cores the process may keep busy now.
@@ -25,7 +44,7 @@ func Usable() int {
 	if unix.SchedGetaffinity(os.Getpid(), &allowed) != nil {
 		return runtime.NumCPU()
 	}
-	return min(allowed.Count(), quota)
+	return min(allowed.Count(), ownQuota.cores(time.Now()))
 }
 
 // Share gives the caller's core to a thread that waits for it, if the caller's time slice is over. It costs a short system call.

@@ -4,13 +4,14 @@ import (
 	"os"
 	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 func TestUsableFollowsAChange(t *testing.T) {
 	var all, one unix.CPUSet
-	if err := unix.SchedGetaffinity(os.Getpid(), &all); err != nil || Usable() != min(runtime.NumCPU(), quota) {
+	if err := unix.SchedGetaffinity(os.Getpid(), &all); err != nil || Usable() != min(runtime.NumCPU(), ownQuota.cores(time.Now())) {
 		t.Fatalf("%d of %d cores are usable; %v", Usable(), runtime.NumCPU(), err)
 	}
 	for core := 0; one.Count() == 0; core++ {
@@ -27,11 +28,14 @@ func TestUsableFollowsAChange(t *testing.T) {
 	}
 }
 
-func TestAContainersLimitBoundsTheCores(t *testing.T) {
-	if got := quotaOf(4, 64, false); got != 4 {
-		t.Errorf("a limit of 4 of 64 cores gives %d", got)
+func TestAChangeOfTheLimitIsNoticed(t *testing.T) {
+	var limit float64
+	q, now := quota{read: func() float64 { return limit }}, time.Now()
+	if got := q.cores(now); got < 1<<20 {
+		t.Errorf("no limit gives %d", got)
 	}
-	if quotaOf(4, 4, false) < 64 || quotaOf(4, 64, true) < 64 {
-		t.Error("a set of cores, or GOMAXPROCS, is taken for a limit that lasts")
+	limit = 2.5
+	if soon, later := q.cores(now), q.cores(now.Add(quotaLife)); soon == 3 || later != 3 {
+		t.Errorf("a limit of 2.5 gives %d at once, and then %d", soon, later)
 	}
 }

@@ -46,6 +46,9 @@ func (c Config) validate() error {
 	if c.Memory < minMemory {
 		return fmt.Errorf("--memory must be at least %d MiB", minMemory>>20)
 	}
+	if err := checkMemory(c.Memory, machineMemory()); err != nil {
+		return err
+	}
 	for _, addr := range c.Join {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("--join %q is not HOST:PORT", addr)

@@ -25,7 +25,16 @@ func fittingMemory(room int64) int64 {
 	return max(minMemory, room/3*2&^(1<<20-1))
 }
 
-// memoryWarning says if the node would be killed under load. It is not refused, since it may have run so for long.
+// checkMemory refuses more than there is.
+func checkMemory(memory, room int64) error {
+	if room != 0 && memory > room {
+		return fmt.Errorf("--memory is %s, but this machine or container has only %s: give it at most %s",
+			humanize.IBytes(uint64(memory)), humanize.IBytes(uint64(room)), humanize.IBytes(uint64(fittingMemory(room))))
+	}
+	return nil
+}
+
+// memoryWarning says if the node could be killed under load.
 func memoryWarning(memory, room int64) string {
 	if room == 0 || memory <= room/5*4 {
 		return ""
