@@ -370,6 +370,7 @@ Written by `go run ./tools/journal`.
 - [A range that was emptied under a new leader never merged](bugs/emptied-range-never-merges.md)
 - [A node that got no heartbeats was called live again once it held nothing](bugs/empty-node-has-no-witnesses.md)
 - [A node that was down and held nothing stayed suspect while planners kept changing](bugs/empty-node-stays-suspect.md)
+- [Quotes, comments and blanks in an environment file became part of a setting](bugs/environment-files-keep-quotes.md)
 - [After an overload, phpredis 6 returned other keys' values](bugs/error-in-place-of-queued-shifts-replies.md)
 - ["Even" allowed up to 5% more than one range of bytes](bugs/even-allows-more-than-one-range.md)
 - [`wait --even` returned just before a dead node came back empty](bugs/even-before-a-dead-node-returns.md)
@@ -502,6 +503,7 @@ Written by `go run ./tools/journal`.
 - [In an overload, one answer that was less late than the others deposed leaders](bugs/less-late-answer-deposes-leaders.md)
 - [A Redis library's own resend can apply a write twice](bugs/library-resends-a-write.md)
 - [A transaction with exactly 3 MiB on one key is refused](bugs/limit-on-one-key-counts-the-encoding.md)
+- [A node missed some limits of CPU and memory, and took more memory than there was](bugs/limits-of-control-groups-missed.md)
 - [A link outlived its certificate, and any connection its authority](bugs/link-outlives-its-certificate.md)
 - [A loaded script was forgotten, and half of a `MULTI` applied](bugs/loaded-script-is-forgotten.md)
 - [A node made redis-py send a whole pipeline again](bugs/loading-makes-redis-py-resend.md)
@@ -649,6 +651,7 @@ Written by `go run ./tools/journal`.
 - [`recover` could never finish if the dead ranges had many long bounds](bugs/recovery-job-is-too-large.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bugs/recovery-number-is-used-again.md)
 - [A recovery brought back a restore that had ended, which then overwrote clients' writes](bugs/recovery-revives-a-restore.md)
+- [`redis-cli --bigkeys` failed, `--stat` showed no keys, and `--pipe` read some lines differently](bugs/redis-cli-modes-fail.md)
 - [The `incr` of django-redis lost concurrent increments](bugs/redis-libraries-miscount.md)
 - [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bugs/refusals-keep-each-other-alive.md)
 - [phpredis 6 returned other keys' values after a transaction with a command that Drover lacks](bugs/refused-member-shifts-replies.md)

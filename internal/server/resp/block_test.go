@@ -61,7 +61,7 @@ func TestABlockedCommandEndsAtItsTimeout(t *testing.T) {
 			MULTI => OK
 			BLPOP q 0 => QUEUED
 			EXEC => [nil]
-			EVAL return(redis.call('blpop','q',0)) 0 => nil`)
+			EVAL "return(redis.call('blpop','q',0))" 0 => nil`)
 	})
 }
 
@@ -167,7 +167,7 @@ func TestCollectionsWaitForTheUpgrade(t *testing.T) {
 			return nil
 		}
 	}).dial()
-	for _, line := range []string{"HSET h f v", "LLEN l", "BLPOP l 0", "PUBLISH c m", "SUBSCRIBE c", "EVAL return(redis.call('sadd','s',1)) 0", "EVAL return(redis.call('publish','c',1)) 0"} {
+	for _, line := range []string{"HSET h f v", "LLEN l", "BLPOP l 0", "PUBLISH c m", "SUBSCRIBE c", "EVAL \"return(redis.call('sadd','s',1))\" 0", "EVAL \"return(redis.call('publish','c',1))\" 0"} {
 		c.send(line)
 		if got, _ := c.in.ReadString('\n'); !strings.Contains(got, "drover upgrade finish") {
 			t.Errorf("%s => %q", line, got)

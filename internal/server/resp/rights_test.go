@@ -216,7 +216,7 @@ func channelsKeepToTheRights(t *testing.T) {
 		PSUBSCRIBE * => -NOPERM
 		PSUBSCRIBE own* => -NOPERM
 		PSUBSCRIBE own/* ?wn/* => -NOPERM
-		EVAL redis.call('publish','own/a',1);return(redis.call('get','secret')) 0 => -NOPERM
+		EVAL "redis.call('publish','own/a',1);return(redis.call('get','secret'))" 0 => -NOPERM
 		SUBSCRIBE own/a => ['subscribe' 'own/a' 1]
 		PSUBSCRIBE lent/* => ['psubscribe' 'lent/*' 2]`)
 	time.Sleep(3 * recheckInterval)
