@@ -17,6 +17,9 @@ import (
 // checkRights judges a native request of the role limited, which denial has let pass. An op that it does not list is refused.
 // TestEveryOpIsJudgedByItsKeys checks that.
 func checkRights(r *rights.Rights, req *wire.Request) error {
+	if req.Op == wire.Get && req.Options == (wire.Options{Flags: wire.ReturnClock}) { // It reads no key, and the write behind it has the clearer refusal.
+		return nil
+	}
 	switch req.Op {
 	case wire.Scan:
 		if req.Options.Has(wire.Reverse) { // Its Key is the last, and its End the first.

@@ -5,14 +5,20 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/backup/bucket/s3test"
 	"github.com/drover-kv/drover/internal/backup/job"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -165,4 +171,178 @@ func TestARestoreOfAPrefixResumes(t *testing.T) {
 		t.Errorf("after a dismissal it says %+v", r)
 	}
 	c.sound()
+}
+
+// storedPages counts the pages of collections under a prefix, dead or alive.
+func (c cluster) storedPages(prefix string) (n int) {
+	for key := range c.contents() {
+		if strings.HasPrefix(key, prefix) && wire.IsPage([]byte(key)) {
+			n++
+		}
+	}
+	return n
+}
+
+// lists is a client of the Redis port that sends only what may be repeated.
+type lists struct {
+	t  *testing.T
+	db *redis.Client
+}
+
+func (c cluster) lists() lists {
+	l := lists{c.t, redis.NewClient(&redis.Options{Addr: c.Node(0).RESP, ReadTimeout: hangTimeout})}
+	c.t.Cleanup(func() { l.db.Close() })
+	return l
+}
+
+// elements are enough for dozens of pages.
+func elements(of string) (all []string) {
+	for i := range 200 {
+		all = append(all, fmt.Sprintf("%s %0200d", of, i))
+	}
+	return all
+}
+
+func (l lists) do(script, key string, args ...string) {
+	l.t.Helper()
+	eventually(l.t, func() error { return l.db.Eval(testContext(l.t), script+" return 1", []string{key}, args).Err() })
+}
+
+func (l lists) set(key string, all []string) {
+	l.t.Helper()
+	l.do("redis.call('del', KEYS[1]) if #ARGV > 0 then redis.call('rpush', KEYS[1], unpack(ARGV)) end", key, all...)
+}
+
+func (l lists) has(key string, want []string) {
+	l.t.Helper()
+	var got []string
+	eventually(l.t, func() (err error) {
+		got, err = l.db.LRange(testContext(l.t), key, 0, -1).Result()
+		if err != nil && !strings.HasPrefix(err.Error(), "TRYAGAIN") {
+			l.t.Fatalf("%s: %v", key, err)
+		}
+		return err
+	})
+	if !slices.Equal(got, want) {
+		l.t.Errorf("%s has %d elements, which are not the %d that it should have", key, len(got), len(want))
+	}
+}
+
+func TestAPrefixIsRestoredBesideCollections(t *testing.T) {
+	needsCores(t, 2)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	l, old := c.lists(), elements("old")
+	for _, key := range []string{"q/changed", "q/deleted", "q/replaced", "q/taken"} {
+		l.set(key, old)
+	}
+	l.set("q/small", old[:1])
+	l.do("redis.call('expire', KEYS[1], 3600)", "q/deleted")
+	c.run("backup", "--to", s3URL)
+
+	// These keep their IDs, and so the keys of their pages.
+	changed := append([]string{"new"}, old[1:]...)
+	for _, key := range []string{"q/changed", "q/deleted"} {
+		l.do("redis.call('lset', KEYS[1], 0, 'new')", key)
+	}
+	l.set("q/replaced", elements("new"))
+	l.set("q/small", nil)
+	l.set("q/deleted", nil)
+	l.set("q/taken", nil)
+
+	// The restore stops between its passes, for longer than the collector takes over a round.
+	held, release := holdLoads(t, server, 1)
+	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "q/", "--add")
+	restore.await(t, held)
+	restore.kill()
+	release()
+	l.has("q/deleted", nil)
+	l.set("q/taken", elements("a client's"))
+	time.Sleep(12 * time.Second)
+	if r := c.restorePrefix("--prefix", "q/", "--add"); !r.Resumed || r.Keys+r.Kept < 4 {
+		t.Errorf("it says %+v", r)
+	}
+	want := map[string][]string{"q/changed": changed, "q/deleted": old, "q/replaced": elements("new"), "q/taken": elements("a client's"), "q/small": old[:1]}
+	for key, all := range want {
+		l.has(key, all)
+	}
+	l.do("assert(redis.call('ttl', KEYS[1]) > 0)", "q/deleted")
+
+	if r := c.restorePrefix("--prefix", "q/", "--into", "undo/"); r.Keys+r.Kept != 5 {
+		t.Errorf("of 5 collections it says %+v", r)
+	}
+	pagesOfOne := c.storedPages("undo/changed")
+	eventually(t, func() error { // The pages that found their keys taken are collected, and no others.
+		if n := c.storedPages("q/changed"); n > pagesOfOne+1 || pagesOfOne < 10 {
+			return fmt.Errorf("a list of %d pages has %d", pagesOfOne, n)
+		}
+		return nil
+	})
+	for key, all := range want {
+		l.has(key, all)
+	}
+	for _, key := range []string{"undo/changed", "undo/deleted", "undo/replaced", "undo/taken"} {
+		l.has(key, old)
+	}
+}
+
+func TestPrefixesAndGrantsWaitForTheUpgrade(t *testing.T) {
+	needsCores(t, 2)
+	u := startUpgrade(t, 3)
+	url := "file://" + t.TempDir()
+	u.run("put", "stock/1", "saved")
+	u.run("backup", "--to", url)
+	restore, grant := []string{"restore", "--from", url, "--prefix", "stock/", "--into", "undo/"}, []string{"grant", "shop", "--write", "shop/"}
+	planner := u.ByID(u.status().Planner)
+	u.install(u.current, u.others(planner)[0])
+	for _, n := range []*localcluster.Node{planner, u.others(planner)[0]} {
+		refuses(t, "drover upgrade finish", append(restore, "--addr", n.Listen)...)
+		refuses(t, "`drover upgrade", append(grant, "--addr", n.Listen)...)
+	}
+	u.run("restore", "--dismiss")
+	u.install(u.current, planner, u.others(planner)[1])
+	u.run("upgrade", "finish")
+	u.run(restore...)
+	u.run(grant...)
+	u.prints("saved", "get", "undo/1")
+}
+
+// recipe returns the commands under a heading of the manual.
+func recipe(t *testing.T, page, heading string) (commands [][]string) {
+	text, err := os.ReadFile(filepath.Join("..", "..", "..", "docs", page))
+	check(t, err)
+	_, section, _ := strings.Cut(string(text), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for line := range strings.Lines(section) {
+		if command, is := strings.CutPrefix(line, "    drover "); is {
+			commands = append(commands, strings.Fields(command))
+		}
+	}
+	return commands
+}
+
+func TestTheRecipesForUndoingAndForTeams(t *testing.T) {
+	needsCores(t, 2)
+	c, url := start(t, localcluster.Options{Nodes: 1, TLS: true}), "file://"+t.TempDir()
+	c.store(dataset{"stock/1": "saved", "stock/2": "saved", "catalog/1": "public"})
+	c.run("backup", "--to", url)
+	c.run("put", "stock/1", "spoiled")
+	c.run("del", "stock/2")
+	var out string
+	for _, args := range slices.Concat(recipe(t, "backup.md", "Undoing a mistake"), recipe(t, "security.md", "Keeping teams apart")) {
+		if i := slices.Index(args, "--from"); i >= 0 {
+			args[i+1] = url
+		} else if args[0] == "certs" {
+			args = append(args, "--ca", c.AuthorityDir())
+		}
+		out += c.run(args...)
+	}
+	c.contents().mustEqual(t, dataset{"stock/1": "spoiled", "stock/2": "saved", "undo/1": "saved", "undo/2": "saved", "catalog/1": "public"})
+	if !strings.Contains(out, "undo/2") || !strings.Contains(out, "drover grant shop --write") {
+		t.Errorf("they print:\n%s", out)
+	}
+	shop := filepath.Join(c.AuthorityDir(), "shop")
+	c.run("put", "shop/1", "its own", "--certs", shop)
+	c.prints("public", "get", "catalog/1", "--certs", shop)
+	c.refuses(`shop may not write the key "stock/1"`, "del", "stock/1", "--certs", shop)
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -101,6 +103,7 @@ func TestALimitedCredentialKeepsToItsPrefixes(t *testing.T) {
 	s.logs(`credential=admin command=grants request=.*catalog/.* status=200`)
 
 	s.usesNatively()
+	s.readsNoKeyWithTheClock()
 	s.answers("OK", "MSET", "shop/1", "a", "shop/9", "b")
 	s.answers(`\[catalog/1 shop/1 shop/9\]`, "KEYS", "*")
 	s.answers("3", "DBSIZE")
@@ -130,6 +133,20 @@ func TestALimitedCredentialKeepsToItsPrefixes(t *testing.T) {
 	s.answers("NOPERM", "GET", "catalog/1")
 	if _, _, err := s.db.Get(ctx, []byte("catalog/1")); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("a withdrawn right gives %v", err)
+	}
+}
+
+func (s shared) readsNoKeyWithTheClock() {
+	r := router.New(router.Config{Seeds: s.Addrs(), TLS: s.as(s.t, "shop")})
+	defer r.Close()
+	var answers [2]wire.Response
+	for i, key := range []string{"billing/1", "billing/2"} {
+		resp, err := r.Do(testContext(s.t), wire.AskClock(0, []byte(key)))
+		check(s.t, err)
+		answers[i] = resp
+	}
+	if answers[0].Code != answers[1].Code || len(answers[0].Value) > 0 {
+		s.t.Errorf("the clock tells a foreign key from none: %+v", answers)
 	}
 }
 
