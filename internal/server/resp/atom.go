@@ -152,7 +152,7 @@ func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
 	switch {
 	case !c.note(r, err) || !p.makeRoom(c, min(len(r.Value), maxReplyBytes)):
 	case c.shape == ofProgram:
-		c.setReply(r.Value)
+		c.setReply(p.sendOutbox(c, r.Value))
 		if c.op.Writes() && len(c.text) > 0 {
 			p.server.wrote(c.atom.keys)
 		}

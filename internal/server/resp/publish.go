@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/server/numeral"
+	"github.com/drover-kv/drover/internal/server/script"
 )
 
 // Published messages go into one log, which is hidden keys that expire:
@@ -18,7 +20,8 @@ import (
 //	wire.MessageKey(0, 0)          -> epoch(8) number(8), those of the latest
 //	wire.MessageKey(epoch, number) -> channel message
 //
-// So they have one order, outlive a change of leader, and are published exactly if their transaction commits.
+// So they have one order, and outlive a change of leader. Those of a script or an EXEC are no part of its transaction, or all that
+// publish would race for one key. They come back with its reply, and its node publishes them before it passes that on.
 // A node with subscribers follows the log, and matches names and patterns itself. If it misses a message, it closes them all.
 
 const (
@@ -82,10 +85,12 @@ func publish(in *interpreter, args [][]byte) ([]byte, error) {
 		return appendError(nil, err.Error()), nil
 	}
 	defer in.keys.LiftRights()() // The log is everybody's, and checkCall has judged the channel.
-	seen, err := in.take(wire.Step{Op: wire.Get, Key: logEndKey})
-	if err == nil {
-		err = in.keys.Reserve(len(args[0]) + len(args[1]))
+	if err := in.keys.Reserve(2 * (len(args[0]) + len(args[1]))); err != nil {
+		return nil, err
+	} else if in.inScript || in.form == asExec {
+		return appendInt(nil, in.receivers), in.outbox.add(args[0], args[1])
 	}
+	seen, err := in.take(wire.Step{Op: wire.Get, Key: logEndKey})
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +102,61 @@ func publish(in *interpreter, args [][]byte) ([]byte, error) {
 		wire.Step{Op: wire.Put, Key: end.nextKey(), Value: append(codec.AppendBytes(nil, args[0]), args[1]...), Options: wire.Options{TTL: messageTTL}},
 		wire.Step{Op: wire.Put, Key: logEndKey, Value: codec.AppendFixed(codec.AppendFixed(nil, end.epoch), end.number+1), Options: wire.Options{TTL: endTTL}})
 	return appendInt(nil, in.receivers), err
+}
+
+// An outbox has the messages of one program.
+type outbox struct {
+	count    int
+	messages []byte
+}
+
+// withOutbox begins a reply that has one. No reply of the protocol's does.
+const withOutbox = 1
+
+var errManyMessages = fmt.Errorf("%w: it would publish more than 8192 messages, or more than 8 MiB", script.ErrLimit)
+
+func (o *outbox) add(channel, message []byte) error {
+	o.count, o.messages = o.count+1, codec.AppendBytes(codec.AppendBytes(o.messages, channel), message)
+	if o.count > 8<<10 || len(o.messages) > 8<<20 {
+		return errManyMessages
+	}
+	return nil
+}
+
+func (o *outbox) wrap(reply []byte) []byte {
+	if o.count == 0 {
+		return reply
+	}
+	return append(codec.AppendBytes([]byte{withOutbox}, o.messages), reply...)
+}
+
+// sendOutbox is the inverse of wrap. It keeps c unfinished until the messages are published, or have had a command's time. The lock must be held.
+// c has applied, and so succeeds either way.
+func (p *pipeline) sendOutbox(c *command, wrapped []byte) (reply []byte) {
+	if len(wrapped) == 0 || wrapped[0] != withOutbox {
+		return wrapped
+	}
+	r := codec.NewReader(wrapped[1:])
+	messages := codec.NewReader(bytes.Clone(r.Bytes()))
+	c.pending++
+	go func() {
+		var calls []queued
+		for messages.More() {
+			calls = append(calls, queued{verbs["publish"], [][]byte{messages.Bytes(), messages.Bytes()}})
+		}
+		members := slices.Repeat([]*command{{shape: ofProgram, atom: new(atom)}}, len(calls))
+		all := programOf(nil, calls, members, senderOf(ReadWrite, false), asOne)
+		all.Keys = [][]byte{logEndKey}
+		req := all.Request()
+		req.Options.Flags = wire.PastGate
+		if _, err := p.server.call(p.party(), req, p.server.budget); err != nil && p.server.Log != nil {
+			p.server.Log.Debug("the messages of a script or transaction may be lost", "reason", err)
+		}
+		p.server.hub.poke()
+		p.mu.Lock()
+		p.requestEnded(c)
+	}()
+	return r.Rest()
 }
 
 // A hub has a node's subscribers, and follows the log while there are any. It is safe for concurrent use. Its lock comes before a pipeline's.

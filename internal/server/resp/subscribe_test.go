@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -131,4 +132,42 @@ func TestASlowSubscriberIsClosedAndHoldsUpNoOther(t *testing.T) {
 	}
 	publisher.sendRaw(encode("PUBLISH", "c", message+"m") + encode("SUBSCRIBE", strings.Repeat("c", maxChannelBytes+1)))
 	publisher.expect("-ERR", "-ERR")
+}
+
+func TestAScriptOrATransactionPublishesOnlyIfItCommitsAndLocksNoLog(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var logIsDown atomic.Bool
+		d := open(t, func(d *frontend) {
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if logIsDown.Load() && wire.IsMessage(req.Key) {
+					return router.ErrNotApplied
+				}
+				return nil
+			}
+		})
+		listener, c := d.dial(), d.dial()
+		listener.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
+		c.script(`WATCH k => OK
+			SET k 1 => OK
+			MULTI => OK
+			PUBLISH c watched => QUEUED
+			EXEC => nil
+			EVAL while(1)do(redis.call)('publish','c','endless')end 0 => -ERR
+			MULTI => OK
+			PUBLISH c 1 => QUEUED
+			INCR k => QUEUED
+			EXEC => [1 2]
+			PUBLISH c 2 => 1
+			EVAL redis.call('publish','c',3) 0 => nil
+			EVAL redis.call('publish','c',4) 1 k => nil
+			EVAL return(redis.call('publish','c',5)) 1 k => 0`)
+		for i := range 5 {
+			listener.expect(fmt.Sprintf("['message' 'c' '%d']", i+1))
+		}
+		logIsDown.Store(true)
+		c.script("MULTI => OK\nPUBLISH c lost => QUEUED\nINCR k => QUEUED\nEXEC => [1 3]")
+		if _, found := d.fake.contents()[string(position{epoch: positionIn([]byte(d.fake.contents()[string(logEndKey)])).epoch, number: 5}.nextKey())]; found {
+			t.Error("the transaction has written the log itself")
+		}
+	})
 }
