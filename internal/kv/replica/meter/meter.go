@@ -178,6 +178,7 @@ func (t *Traffic) OfferWith(key []byte, all func() iter.Seq[[]byte]) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if len(s.keys) < 2*loadsplit.SampleKeys {
+			key = wholeOf(key)
 			// The bound of a scan may be longer than any key, and no range may begin there.
 			s.keys = append(s.keys, string(key[:min(len(key), wire.MaxKeyBytes)]))
 			if all != nil {
@@ -187,10 +188,19 @@ func (t *Traffic) OfferWith(key []byte, all func() iter.Seq[[]byte]) {
 	}
 }
 
+// wholeOf has a page count for its collection, whose commands a split among its pages would only slow down. That may begin before the range.
+func wholeOf(key []byte) []byte {
+	if owner, _, isPage := wire.OwnerOf(key); isPage {
+		return owner
+	}
+	return key
+}
+
 func (s *sample) addOthers(first []byte, all iter.Seq[[]byte]) {
 	const most = 7 // So that wide transactions cannot make a sample large.
 	before := len(s.others)
 	for key := range all {
+		key = wholeOf(key)
 		if own := s.others[before:]; len(own) == most {
 			return
 		} else if !bytes.Equal(key, first) && !slices.Contains(own, string(key)) {

@@ -1,17 +1,30 @@
 package split
 
+import "github.com/drover-kv/drover/internal/base/wire"
+
 // A keyFinder finds keys that divide a range into parts of half the limit.
 type keyFinder struct {
 	limit, part int64
 	keys        []string
 	halves      bool // Only the middle key is wanted.
+
+	head      []byte // The latest key that is no page of a collection.
+	sinceHead int64  // The bytes from that on.
 }
 
 func (f *keyFinder) add(key []byte, bytes int64) {
-	if f.part > 0 && f.part+bytes > f.limit/2 && len(f.keys) < MaxKeys {
+	owner, _, isPage := wire.OwnerOf(key)
+	if !isPage {
+		f.head, f.sinceHead = append(f.head[:0], key...), 0
+	}
+	switch {
+	case f.part == 0 || f.part+bytes <= f.limit/2 || len(f.keys) >= MaxKeys:
+	case isPage && string(owner) == string(f.head) && f.sinceHead < f.part: // A collection is slower across ranges, so it stays whole unless it alone is too large.
+		f.keys, f.part = append(f.keys, string(owner)), f.sinceHead
+	default:
 		f.keys, f.part = append(f.keys, string(key)), 0
 	}
-	f.part += bytes
+	f.part, f.sinceHead = f.part+bytes, f.sinceHead+bytes
 }
 
 // finish leaves a small remainder with the part before it.

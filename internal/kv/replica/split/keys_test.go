@@ -1,8 +1,11 @@
 package split
 
 import (
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 func TestKeyFinder(t *testing.T) {
@@ -22,6 +25,20 @@ func TestKeyFinder(t *testing.T) {
 		}
 		if got := strings.Join(finder.finish(), ""); got != c.want {
 			t.Errorf("%s: the split keys are %q, not %q", c.name, got, c.want)
+		}
+	}
+}
+
+func TestASplitCutsNoCollectionThatFitsAPart(t *testing.T) {
+	for pages, want := range map[uint64][]string{3: {"b"}, 7: {"b", string(wire.PageKey([]byte("b"), 1, 5))}} {
+		finder := keyFinder{limit: 100}
+		finder.add([]byte("a"), 30)
+		finder.add([]byte("b"), 10)
+		for n := range pages {
+			finder.add(wire.PageKey([]byte("b"), 1, n+1), 10)
+		}
+		if got := finder.finish(); !slices.Equal(got, want) {
+			t.Errorf("with %d pages the split keys are %q", pages, got)
 		}
 	}
 }
