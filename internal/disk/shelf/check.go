@@ -76,11 +76,11 @@ func (s *Store) Users(number uint64) (spans []ranges.Span) {
 }
 
 // CheckFile is Check for what span has in one file. It reads that file through in, which may so pass by every cache.
-func (v *View) CheckFile(span ranges.Span, number uint64, in io.ReaderAt, report func(Finding)) error {
+func (v *View) CheckFile(span ranges.Span, number uint64, in io.ReaderAt, pause func(bytes int64) error, report func(Finding)) error {
 	if v.s == nil {
 		return ErrClosed
 	}
-	sc, done := v.s.newScanner(manner{bulk: true})
+	sc, done := v.s.newScanner(manner{bulk: true, pause: pause})
 	defer done()
 	standIn := func(f *file) *file {
 		other := &file{dir: f.dir, number: f.number, kind: f.kind, via: in}
@@ -144,6 +144,9 @@ func (sc *scanner) checkAll(p part, span ranges.Span, report func(Finding)) erro
 		report(Finding{ReadError: failed})
 		if !endsBefore(failed.Span, span) || failed.Span.End <= span.Start {
 			return nil
+		}
+		if err := sc.later.rest(0); err != nil { // A reader that has been told to stop fails for every key.
+			return err
 		}
 		span.Start = failed.Span.End
 	}

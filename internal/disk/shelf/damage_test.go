@@ -336,3 +336,29 @@ func TestAFullDiskRefusesWritesAndLosesNothing(t *testing.T) {
 	r.restart()
 	r.verify()
 }
+
+// A stoppedReader fails every read, as a scrub's does once its store has stopped.
+type stoppedReader struct{ reads int }
+
+func (r *stoppedReader) ReadAt([]byte, int64) (int, error) { r.reads++; return 0, ErrClosed }
+
+func (r *stoppedReader) pause(int64) error {
+	if r.reads > 0 {
+		return ErrClosed
+	}
+	return nil
+}
+
+func TestACheckOfAFileEndsWhenItIsToldTo(t *testing.T) {
+	r := newRig(t, Options{ShelfBytes: 1 << 20, SpillBytes: 1 << 10, Columns: 1})
+	for i := range 500 {
+		r.write(r.pair(i, 200))
+	}
+	r.checkpoint()
+	view, in, findings := r.View(ranges.Span{}), new(stoppedReader), 0
+	defer view.Close()
+	err := view.CheckFile(ranges.Span{}, r.Files()[0].Number, in, in.pause, func(Finding) { findings++ })
+	if !errors.Is(err, ErrClosed) || in.reads > 10 {
+		t.Errorf("it ends with %v, after %d reads and %d findings", err, in.reads, findings)
+	}
+}

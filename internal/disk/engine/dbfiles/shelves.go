@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/disk/shelf"
 )
 
@@ -42,7 +43,7 @@ func (in *Inspector) InspectShelves(store *shelf.Store, f File, pace func(bytes 
 	for _, span := range store.Users(f.ShelvesNumber()) {
 		view, r := store.View(span), &lazyReader{in: in, name: f.Name, pace: pace}
 		var trouble error
-		err := view.CheckFile(span, f.ShelvesNumber(), r, func(found shelf.Finding) {
+		err := view.CheckFile(span, f.ShelvesNumber(), r, r.pause, func(found shelf.Finding) {
 			if ShelvesDamage(found.ReadError) != nil {
 				findings = append(findings, found)
 			} else {
@@ -85,6 +86,15 @@ func (r *lazyReader) ReadAt(p []byte, offset int64) (int, error) {
 		}
 	}
 	return copy(p, r.window[offset-r.windowAt:]), nil
+}
+
+// pause ends the check once there has been an error that is no fault of the file, as when the store stops.
+func (r *lazyReader) pause(int64) error {
+	cores.Share()
+	if r.directReader == nil {
+		return nil
+	}
+	return r.err
 }
 
 // close returns the first error that was no fault of the file.
