@@ -249,7 +249,9 @@ Written by `go run ./tools/journal`.
 - [A new connection's pipeline of writes and reads of long values runs out of time](bugs/a-new-pipeline-of-long-reads-runs-out-of-time.md)
 - [A read missed a transaction that had been answered, after a transfer failed](bugs/a-read-passes-the-lock-that-it-met.md)
 - [A script was refused for as long as others kept its key busy](bugs/a-script-starves-on-a-busy-key.md)
+- [The scrub of a tray did not end when its node stopped](bugs/a-scrub-of-a-tray-outlasts-its-node.md)
 - [A transaction whose commit took over 3 s could lose some of its writes](bugs/a-slow-commit-tears-a-transaction.md)
+- [A transaction's inner steps counted as writes](bugs/a-transactions-steps-count-as-writes.md)
 - [A client that left amid a `MULTI` kept its share of the node's memory for good](bugs/abandoned-multi-keeps-its-memory.md)
 - [A client that used each session once could take a node past its memory](bugs/abandoned-sessions-exhaust-memory.md)
 - [An absurd age is read as a stamp](bugs/absurd-age-is-read-as-a-stamp.md)

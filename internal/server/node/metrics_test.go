@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/latency"
 )
 
 func TestATimingCountsAsAHistogramDoes(t *testing.T) {
@@ -29,5 +32,17 @@ func TestATimingCountsAsAHistogramDoes(t *testing.T) {
 		if got.Bucket[i].GetCumulativeCount() != bucket.GetCumulativeCount() {
 			t.Errorf("got %v, want %v", got.Bucket[i], bucket)
 		}
+	}
+}
+
+func TestATransactionCountsAsOneWrite(t *testing.T) {
+	var planner latency.Recorder
+	m := newMeter(prometheus.NewRegistry())
+	m.write.planner = &planner
+	for _, op := range []wire.Op{wire.Weigh, wire.Prepare, wire.Prepare, wire.Decide, wire.Commit, wire.Resolve, wire.Ask} {
+		m.served(op, wire.OK, time.Millisecond)
+	}
+	if got := planner.Take(); got.Count() != 1 {
+		t.Errorf("it counts as %d", got.Count())
 	}
 }
