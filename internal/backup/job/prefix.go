@@ -55,6 +55,7 @@ func RestorePrefix(ctx context.Context, cfg Config, p Prefix) (PrefixRestored, e
 	if err := r.swap(ctx, mine); err != nil {
 		return PrefixRestored{}, err
 	}
+	j.loaded.Unsure = resumed // The nodes may still be at work for the last run.
 	if err := r.loadPrefix(ctx); err != nil && resumable(err) {
 		return PrefixRestored{}, fmt.Errorf("%w; the restore is unfinished, and the same command resumes it", err)
 	} else if err != nil {
@@ -101,14 +102,14 @@ func (r *restore) lookAtPrefix(ctx context.Context, into api.Key) (worker.Prefix
 	return found, err
 }
 
-// loadPrefix goes on from the record, through both passes of its Selection.
+// loadPrefix goes on from the record, through both passes of its Selection. Each ends only when none of its writes can still apply.
 func (r *restore) loadPrefix(ctx context.Context) error {
 	for {
 		if err := r.load(ctx); err != nil {
 			return err
 		}
 		r.enter(Finishing, 0)
-		if !awaitPermits(ctx) {
+		if r.loaded.Unsure && !awaitPermits(ctx) {
 			return ctx.Err()
 		}
 		next, heads := r.record, *r.record.Selection

@@ -47,6 +47,7 @@ type loader struct {
 	expired int64         // Keys left out.
 
 	written, kept int64 // Of a Selection.
+	unsure        bool  // See PartResult.
 
 	batch []*put
 	bytes int
@@ -166,6 +167,7 @@ func (l *loader) send() (err error) {
 		switch {
 		case p.err != nil:
 			failed, err = append(failed, p), p.err
+			l.unsure = l.unsure || !errors.Is(err, router.ErrNotApplied)
 		case p.hidden:
 		case p.stored:
 			l.written++

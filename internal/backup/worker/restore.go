@@ -248,11 +248,14 @@ type PartResult struct {
 	Keys  int64 `json:",omitempty"` // That CheckPart has found, or LoadPart has written.
 	Kept  int64 `json:",omitempty"` // That LoadPart has found in the cluster.
 	Paged bool  `json:",omitempty"` // CheckPart has found work for the second pass.
+	// Unsure says that LoadPart has sent a write again whose first try may yet apply.
+	Unsure bool `json:",omitempty"`
 }
 
 // Add adds the counts of another part.
 func (r *PartResult) Add(more PartResult) {
 	r.Expired, r.Keys, r.Kept = r.Expired+more.Expired, r.Keys+more.Keys, r.Kept+more.Kept
+	r.Unsure = r.Unsure || more.Unsure
 }
 
 // checkPart reads a whole part, and fails if anything is wrong with it.
@@ -275,7 +278,7 @@ func (w *Worker) loadPart(ctx context.Context, req PartRequest) (PartResult, err
 		}
 		return l.flush(ctx)
 	})
-	return PartResult{Expired: l.expired, Keys: l.written, Kept: l.kept}, err
+	return PartResult{Expired: l.expired, Keys: l.written, Kept: l.kept, Unsure: l.unsure}, err
 }
 
 func (w *Worker) withPart(ctx context.Context, req PartRequest, use func(content []byte) error) error {

@@ -108,9 +108,12 @@ func (c *conn) checkVerb(v *verb, args [][]byte) error {
 func (c *conn) buildWithinRights(v *verb, args [][]byte) *command {
 	if c == nil || !c.holder.limited {
 		return v.build(c, args)
-	} else if err := c.checkVerb(v, args); err != nil {
-		return denying(err)
-	} else if reaches[v.name] == noKeys {
+	}
+	reach := reaches[v.name]
+	if reach <= noKeys {
+		if err := c.checkVerb(v, args); err != nil {
+			return denying(err)
+		}
 		return v.build(c, args)
 	}
 	r := c.server.Rights(c.holder.name)
@@ -119,11 +122,11 @@ func (c *conn) buildWithinRights(v *verb, args [][]byte) *command {
 	} else if len(r.Readable) == 0 { // So no program takes rights along before the cluster has grants, when its leader might not know them.
 		return denying(r.Deny("use '" + v.name + "'"))
 	}
-	if err := checkChannels(reaches[v.name], args, r); err != nil { // A subscription begins as it is built.
+	if err := checkChannels(reach, args, r); err != nil { // A subscription begins as it is built.
 		return denying(err)
 	}
 	cmd := v.build(c, args)
-	if err := confine(cmd, reaches[v.name], r); err != nil {
+	if err := confine(cmd, reach, r); err != nil {
 		return denying(err)
 	}
 	return cmd

@@ -173,6 +173,32 @@ func TestARestoreOfAPrefixResumes(t *testing.T) {
 	c.sound()
 }
 
+// A node is paused in the middle of a part. Others finish the restore, and a client deletes every key.
+func TestAPausedNodeBringsNoKeyOfAPrefixBack(t *testing.T) {
+	needsCores(t, 2)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{}))
+	want := dataset{"stock/1": "saved", "stock/2": "saved"}
+	c.store(want)
+	c.run("backup", "--to", s3URL)
+	held, release := holdLoads(t, server, 0)
+	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "stock/", "--into", "undo/")
+	name := restore.await(t, held)
+	paused := c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *localcluster.Node) bool { return n.String() == name })]
+	paused.Pause()
+	release()
+	restore.succeeds(t)
+	db := c.dial(c.others(paused)...)
+	for _, key := range []string{"undo/1", "undo/2"} {
+		if deleted, err := db.DeleteIfPresent(testContext(t), []byte(key)); err != nil || !deleted {
+			t.Fatalf("%s was not restored: %v", key, err)
+		}
+	}
+	paused.Resume()
+	c.sound()
+	c.contents().mustEqual(t, want)
+}
+
 // storedPages counts the pages of collections under a prefix, dead or alive.
 func (c cluster) storedPages(prefix string) (n int) {
 	for key := range c.contents() {
