@@ -55,6 +55,6 @@ func (h *haste) step(delay time.Duration, began float64, queueStands bool) {
 	case h.gained > 0 && rate*change <= steadySnapshots:
 		*h = haste{}
 	case change < 1 || h.seen == lessons && began > rate*2/3: // A pace that is not used proves nothing.
-		h.gained = min(max(rate*change, steadySnapshots), steadySnapshots) - steadySnapshots
+		h.gained = min(max(rate*change, steadySnapshots), idleSpeed*steadySnapshots) - steadySnapshots
 	}
 }
