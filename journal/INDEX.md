@@ -28,6 +28,7 @@ Written by `go run ./tools/journal`.
 - [One loop, several cores](decisions/cores.md)
 - [Damage to the data](decisions/damage.md)
 - [Noticing a dead snapshot stream](decisions/dead-streams.md)
+- [A node that is short of CPU bears more dead values](decisions/dead-values-while-busy.md)
 - [Data far larger than memory](decisions/deep.md)
 - [Deleting a file stalls the log](decisions/disk-tail.md)
 - [Getting dead data off the disk](decisions/disk-use.md)

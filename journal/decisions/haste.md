@@ -37,3 +37,16 @@ Three nodes grew to five on six cores, with 2,200 ranges of 0.6 MB, 6,000 writes
 - *The square root will do.* Lateness shows three windows late, and in the tests' model the pace then swung down to 38, and noted a delay that its own haste had caused.
 - *The next limits are near.* With the generous rule a receiver took about 135 moves a second, with the docket of 48 and 8 streams, and 80 to 90% of the bytes that its two cores allow.
   Half a share took longer than the 6 s for which a join holds nodes to that, and leaders were even with the last move. So all four stay as they were.
+
+## Is haste why `grow` has a long tail?
+It takes [the shared disk](../measurements/the-disk-of-grow.md) past its limit, and write p99 is the main job's number. So `c1211dc6` ran `grow --short --hold 20s --before 20s` in turns with the commit "Try small moves without haste", on a VM of 32 cores that ran nothing else.
+
+| | With haste | Without |
+|---|---|---|
+| Write p99 before, ms | 5.8, 26, 5.4 | 5.2, 10, 5.9 |
+| **Write p99 during,** ms | 20, 297, 35 | 47, 49, 37 |
+| The median second's, during | 13.2, 11.5, 10.8 | 6.6, 6.5, 6.4 |
+| Until even, s | 41, 33, 40 | 99, 95, 93 |
+| Slow seconds with a busy disk; with a slow disk that nobody was writing much to | 14, 1, 14; 6, 10, 4 | 32, 16, 21; 6, 6, 11 |
+
+*Wrong guess:* that the p99 would fall to about 12. The usual second does get better, but a growth that lasts 95 s has more seconds with a busy disk, and those set the p99. We think that it then meets the old nodes' first compactions, which was not traced. Haste stays.
