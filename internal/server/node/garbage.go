@@ -19,7 +19,7 @@ const (
 	pagesKey = "pages"
 
 	// A node that has seen no page asks for that key only so often.
-	pagesKeyGap = time.Minute
+	pagesKeyGap = 15 * time.Second
 
 	// The rest between two rounds is at least garbageGap, and garbageRests times as long as the last one took.
 	garbageGap, garbageRests = 5 * time.Second, 3
