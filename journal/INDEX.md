@@ -234,7 +234,6 @@ Written by `go run ./tools/journal`.
 - [A nearly full voter refuses the only copy, which takes it for a learner](bugs/only-copy-takes-a-voter-for-a-learner.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
-- [`drover recover` is slow after repeated damage](bugs/recover-is-slow-after-repeated-damage.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
@@ -637,6 +636,7 @@ Written by `go run ./tools/journal`.
 - [After an interrupted recovery, writes were gone from keys that it did not name](bugs/recover-forgets-the-keys-it-named.md)
 - [`drover recover` waited for ever on a full disk](bugs/recover-hangs-on-a-full-disk.md)
 - [A recovery tore transactions of one range, if a bad block lay between their keys](bugs/recover-hides-keys-from-transactions.md)
+- [`drover recover` was slow after repeated damage](bugs/recover-is-slow-after-repeated-damage.md)
 - [`recover` loses the sound keys before a bad block](bugs/recover-loses-the-block-before.md)
 - [A recovery dropped the transactions that it replayed, and later writes of their keys](bugs/recover-misreplays-transactions.md)
 - [`recover` through a node that has been away bars the live survivors, and brings back old data](bugs/recover-on-a-partial-view.md)

@@ -189,3 +189,18 @@ func (f *openValueFile) close() {
 	_ = f.file.Close() // Nothing was written.
 	f.file = nil
 }
+
+// A ValueBlock names one in a file of values.
+type ValueBlock struct {
+	File uint64 // As dbfiles.File.BlobID.
+	ID   blob.BlockID
+}
+
+// ValueBlockOf returns the block that has the value at which it stands, unless a table has that.
+func ValueBlockOf(it *pebble.Iterator) (_ ValueBlock, found bool) {
+	lazy := it.LazyValue()
+	if !inValueFile(lazy) {
+		return ValueBlock{}, false
+	}
+	return ValueBlock{uint64(lazy.Fetcher.BlobFileID), blob.DecodeHandleSuffix(lazy.ValueOrHandle).BlockID}, true
+}

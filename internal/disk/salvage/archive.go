@@ -19,6 +19,7 @@ import (
 type Archive struct {
 	*original
 	inspected map[string]bool
+	faulty    map[uint64]*faultyValues // By BlobID.
 }
 
 // OpenArchive opens dir, which no one else may have open. It and Load fail with ErrAllLost for damage
@@ -33,7 +34,7 @@ func OpenArchive(dir string, opts engine.Options) (*Archive, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	a := &Archive{original: o, inspected: map[string]bool{}}
+	a := &Archive{original: o, inspected: map[string]bool{}, faulty: map[uint64]*faultyValues{}}
 	if err := a.learning(a.openShelves); err != nil {
 		a.close()
 		return nil, err
@@ -42,7 +43,10 @@ func OpenArchive(dir string, opts engine.Options) (*Archive, error) {
 }
 
 // Close releases the files.
-func (a *Archive) Close() { a.close() }
+func (a *Archive) Close() {
+	a.forgetValues()
+	a.close()
+}
 
 // Load returns the records of every home whose records can be read.
 func (a *Archive) Load() (records map[engine.Home][]engine.Record, err error) {
@@ -71,6 +75,7 @@ func (a *Archive) learning(read func() error) error {
 		if outage := a.outage.Load(); outage != nil {
 			clear(a.faults)
 			clear(a.inspected)
+			a.forgetValues()
 			a.scope = badBlocks
 			return *outage
 		}
@@ -89,6 +94,8 @@ func (a *Archive) learning(read func() error) error {
 			a.faults[f.Name], err = a.db.Inspect(f, nil)
 			if err != nil {
 				return err
+			} else if dbfiles.IsBlob(f.Name) && len(a.faults[f.Name]) > 0 {
+				a.openValues(f)
 			}
 		}
 	}
@@ -161,7 +168,7 @@ func (a *Archive) firstBadValue(part interval.Interval) (key string, first bool,
 	first = true
 	err = a.walk(part, func(it *pebble.Iterator) error {
 		at := string(it.Key())
-		if _, err := it.ValueAndErr(); err != nil {
+		if err := a.readValue(it); err != nil {
 			key = at
 			return err
 		}

@@ -6,7 +6,10 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -84,4 +87,29 @@ func compareReadable(t *testing.T, sound, damaged *salvage.Archive, home engine.
 		partly = partly || len(want) > 0 && len(unreadable) > 0
 	}
 	return partly
+}
+
+// Pebble searches a bad block for a flipped bit at each read, which takes milliseconds.
+func TestABadBlockOfValuesIsNotReadForEachOfThem(t *testing.T) {
+	s := NewSite(t, SeparateBytes, Compacted)
+	path, at := s.Find(SiteValue(7, 0, 0))
+	s.Flip(path, at)
+	var reads atomic.Int32
+	s.Hook = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == path {
+			reads.Add(1)
+		}
+		return nil
+	}
+	archive, err := salvage.OpenArchive(SiteDir, s.Options())
+	Must(t, err)
+	defer archive.Close()
+	first, err := archive.Unreadable(1, Everything)
+	Must(t, err)
+	Expect(t, "unreadable spans", len(first), 1)
+	reads.Store(0)
+	again, err := archive.Unreadable(1, first[0])
+	Must(t, err)
+	Expect(t, "the same", fmt.Sprint(again), fmt.Sprint(first))
+	Expect(t, "reads of a block that is known to be bad", reads.Load(), 0)
 }
