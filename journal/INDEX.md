@@ -108,7 +108,9 @@ Written by `go run ./tools/journal`.
 - [Which range moves first](decisions/relief-first.md)
 - [Repair that finishes, and moves that give way](decisions/repair.md)
 - [Restarts that are not felt](decisions/restarts.md)
+- [Restoring a prefix into a cluster that serves](decisions/restoring-a-prefix.md)
 - [A page in reverse names the greatest key that its span could hold](decisions/reverse-scans.md)
+- [Rights by prefix](decisions/rights-by-prefix.md)
 - [A node that works in rounds](decisions/rounds.md)
 - [Salvage and the scrub, apart from the engine](decisions/salvage-apart.md)
 - [MULTI and Lua, on one kind of transaction](decisions/scripts.md)
