@@ -73,6 +73,7 @@ the range has one clock, and holding that back also holds back the deadlines tha
 **What went wrong on the way.** `slow_follower_makes_no_key_late` failed: with the sound follower dead, the slow one held the leader back. A peer that has lost more than the margin explains is now known to be the wrong one, for as long as it goes on at that rate.
 So two clocks that trade their fault within a few round trips count as two wrong clocks.
 Seed 725 then found that `EXPIRE k -1 LT` spared a key that was in its margin, since its deadline without that had passed.
+And reading the code again showed that a new range's first batch got no margin: we told such a batch by its index, which the range's baseline takes. `unseen_gain_spares_a_new_ranges_first_key` has that.
 
 **Cost.** Three trackers with sound clocks, in `TestMarginsCostSoundClocksNoTime`:
 
