@@ -245,6 +245,7 @@ Written by `go run ./tools/journal`.
 - [A failure of `bench failover` was not traced](bugs/untraced-failures-of-the-last-check.md)
 
 ## Closed bugs
+- [A blocked pop ran for a client whose close was stuck behind its commands](bugs/a-close-behind-a-full-socket.md)
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
 - [A key that a frozen leader logs as it wakes can expire early, if all machines then lose power](bugs/a-key-logged-on-waking-can-expire-early.md)
 - [One MULTI of EXPIREs takes all nodes to twice their memory, and again at each start](bugs/a-multi-of-expires-keeps-a-cluster-down.md)

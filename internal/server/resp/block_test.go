@@ -178,3 +178,49 @@ func TestCollectionsWaitForTheUpgrade(t *testing.T) {
 		t.Error("a request had a flag that the previous release does not know")
 	}
 }
+
+// A close travels behind all that its client has sent, and so cannot arrive while the socket is full. That takes real sockets.
+func TestNoPopRunsForAClientWhoseCloseIsStuck(t *testing.T) {
+	d := open(t, nil)
+	gone, pusher := d.dial(), d.dial()
+	awaitWaiters := func(n int64) {
+		for until := time.Now().Add(time.Minute); d.blocked.count.Load() != n; time.Sleep(time.Millisecond) {
+			if time.Now().After(until) {
+				t.Fatalf("%d keys are not polled", n)
+			}
+		}
+	}
+	gone.send("BLPOP q 0")
+	awaitWaiters(1)
+	pings := []byte(strings.Repeat("PING\r\n", 10_000))
+	for sent, err := 0, error(nil); err == nil || sent < 1<<17; {
+		var n int
+		gone.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+		n, err = gone.Write(pings[sent%len(pings):])
+		sent += n
+	}
+	gone.Close()
+	pusher.script("RPUSH q job => 1")
+	awaitWaiters(0)
+	pusher.script("LRANGE q 0 -1 => ['job']")
+}
+
+func TestABlockedCommandWithMuchBehindIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := open(t, nil)
+		long, short, reader, pusher := d.dial(), d.dial(), d.dial(), d.dial()
+		waitBefore := func(c *client, line string, bytes int) {
+			c.send(line)
+			time.Sleep(time.Second)
+			c.sendRaw(encode("SET", "k", strings.Repeat("x", bytes)) + "RPOP q\r\n")
+		}
+		waitBefore(long, "BLPOP q 0", maxUnreadBehindPop)
+		waitBefore(short, "BLPOP r 0", maxUnreadBehindPop/2)
+		waitBefore(reader, "XREAD BLOCK 0 STREAMS s $", maxUnreadBehindPop)
+		pusher.script("RPUSH q job => 1")
+		long.expect("-TRYAGAIN", "OK", "-TRYAGAIN")
+		pusher.script("LPOP q => 'job'\nRPUSH r job => 1\nXADD s 1 f v => '1-0'")
+		short.expect("['r' 'job']", "OK", "nil")
+		reader.expect("[['s' [['1-0' ['f' 'v']]]]]", "OK", "nil")
+	})
+}
