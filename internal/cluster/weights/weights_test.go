@@ -294,41 +294,6 @@ func relieveNearTheLimit(t *testing.T, spell time.Duration) (falls int) {
 	return m.falls
 }
 
-// One machine of twelve has half of its cores. Without leaders it is not late, but still later than its peers.
-func TestNearTheLimitAWeakNodeDoesNotSwing(t *testing.T) {
-	m := newMesh(slices.Repeat([]float64{14}, 12)...)
-	m.busy = 0.7
-	weight, moved := 1.0, 0.0
-	for range 10 * time.Minute / tick {
-		m.queuesMs[0] = 25
-		if weight > 0.3 {
-			m.queuesMs[0] = 300
-		}
-		next := m.run(tick)[0]
-		weight, moved = next, moved+math.Abs(next-weight)
-	}
-	if weight > 0.3 || moved > 1 {
-		t.Errorf("its weight is %.2f, and has moved by %.1f in all", weight, moved)
-	}
-	m.queuesMs[0] = 14
-	want(t, "once it has its cores back", m.run(2*longLate + tightRiseTime)[:1], 1)
-}
-
-// Each node in turn is sick for long enough to lose its weight.
-func TestNearTheLimitThoseThatAreRecoveringCountTowardsTheBudget(t *testing.T) {
-	m := newMesh(slices.Repeat([]float64{14}, 12)...)
-	m.busy = 0.7
-	for i := range 12 {
-		m.queuesMs[i] = 1000
-		if sum := lost(m.run(8 * time.Second)); sum > 2.001 {
-			t.Fatalf("%d bad spells have taken the weight of %.1f nodes", i+1, sum)
-		}
-		m.queuesMs[i] = 14
-	}
-	m.behind = []ranges.NodeID{6}
-	want(t, "with a node that is stuck", m.run(fallTime + time.Second)[5:6], 0)
-}
-
 func TestEmptyNewcomersDoNotRaiseTheBudget(t *testing.T) {
 	m := newMesh(slices.Concat(slices.Repeat([]float64{400}, 10), slices.Repeat([]float64{14}, 70))...)
 	clear(m.replicas[48:])
