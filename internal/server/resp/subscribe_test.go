@@ -152,15 +152,15 @@ func TestAScriptOrATransactionPublishesOnlyIfItCommitsAndLocksNoLog(t *testing.T
 			MULTI => OK
 			PUBLISH c watched => QUEUED
 			EXEC => nil
-			EVAL while(1)do(redis.call)('publish','c','endless')end 0 => -ERR
+			EVAL "while(1)do(redis.call)('publish','c','endless')end" 0 => -ERR
 			MULTI => OK
 			PUBLISH c 1 => QUEUED
 			INCR k => QUEUED
 			EXEC => [1 2]
 			PUBLISH c 2 => 1
-			EVAL redis.call('publish','c',3) 0 => nil
-			EVAL redis.call('publish','c',4) 1 k => nil
-			EVAL return(redis.call('publish','c',5)) 1 k => 0`)
+			EVAL "redis.call('publish','c',3)" 0 => nil
+			EVAL "redis.call('publish','c',4)" 1 k => nil
+			EVAL "return(redis.call('publish','c',5))" 1 k => 0`)
 		for i := range 5 {
 			listener.expect(fmt.Sprintf("['message' 'c' '%d']", i+1))
 		}
