@@ -101,7 +101,9 @@ func waysToSend(args []string) (ways [][][]string) {
 	return ways
 }
 
-func TestEveryCommandKeepsToItsRights(t *testing.T) {
+func TestEveryCommandKeepsToItsRights(t *testing.T) { bubble.Test(t, everyCommandKeepsToItsRights) }
+
+func everyCommandKeepsToItsRights(t *testing.T) {
 	d, _, c := openShop(t)
 	c.ask([]string{"script", "load", "return(1)"}, []string{"eval", "return(1)", "0"})
 	listed := slices.Concat(keyless, onSpans, barred)
@@ -161,7 +163,9 @@ func TestACommandThatIsNotListedIsRefused(t *testing.T) {
 	}
 }
 
-func TestSpansKeepToTheRights(t *testing.T) {
+func TestSpansKeepToTheRights(t *testing.T) { bubble.Test(t, spansKeepToTheRights) }
+
+func spansKeepToTheRights(t *testing.T) {
 	d, _, c := openShop(t)
 	c.script(`MSET own/1 1 own/2 2 own/3 3 x/1 4 => OK
 		KEYS * => ['lent/1' 'own/1' 'own/2' 'own/3' 'x/1']

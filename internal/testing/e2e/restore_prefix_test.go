@@ -20,6 +20,7 @@ import (
 	"github.com/drover-kv/drover/internal/backup/job"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 // moved returns the keys of d that begin with from, with into in its place.
@@ -314,7 +315,12 @@ func TestAPrefixIsRestoredBesideCollections(t *testing.T) {
 
 func TestPrefixesAndGrantsWaitForTheUpgrade(t *testing.T) {
 	needsCores(t, 2)
-	u := startUpgrade(t, 3)
+	u := upgrade{old: localtest.OldBinary(t), current: localtest.Binary(t)}
+	u.cluster = start(t, localcluster.Options{TLS: true, Prepare: func(n *localcluster.Node) error {
+		n.Binary = u.old
+		return nil
+	}})
+	u.run("certs", "client", "shop", "--role", "limited", "--ca", u.AuthorityDir())
 	url := "file://" + t.TempDir()
 	u.run("put", "stock/1", "saved")
 	u.run("backup", "--to", url)
@@ -322,8 +328,14 @@ func TestPrefixesAndGrantsWaitForTheUpgrade(t *testing.T) {
 	planner := u.ByID(u.status().Planner)
 	u.install(u.current, u.others(planner)[0])
 	for _, n := range []*localcluster.Node{planner, u.others(planner)[0]} {
-		refuses(t, "drover upgrade finish", append(restore, "--addr", n.Listen)...)
-		refuses(t, "`drover upgrade", append(grant, "--addr", n.Listen)...)
+		refuses(t, "drover upgrade finish", append(restore, "--addr", n.Listen, "--certs", u.AdminCerts())...)
+		refuses(t, "`drover upgrade", append(grant, "--addr", n.Listen, "--certs", u.AdminCerts())...)
+		shop := redis.NewClient(&redis.Options{Addr: n.RESP, TLSConfig: secured{cluster: u.cluster}.as(t, "shop"), ReadTimeout: hangTimeout})
+		get, script := shop.Get(testContext(t), "stock/1"), shop.Eval(testContext(t), "return redis.call('get', 'stock/1')", nil)
+		shop.Close()
+		if get.Val() != "" || script.Val() != nil || n != planner && !strings.HasPrefix(fmt.Sprint(script.Err()), "NOPERM") {
+			t.Errorf("%v gives a limited certificate %v and %v", n, get, script)
+		}
 	}
 	u.run("restore", "--dismiss")
 	u.install(u.current, planner, u.others(planner)[1])
