@@ -41,18 +41,21 @@ func (h *storeHost) collectGarbage(ctx context.Context, programs *program.Runner
 		}
 		return resp, err
 	}
-	asked, hasPages := clock.Now(), false
+	asked, marked := clock.Now(), false
 	for rest := garbageGap; clock.Sleep(ctx, rest); {
-		began := clock.Now()
-		mark := wire.Request{Op: wire.Get, Range: ranges.SystemRange, Key: []byte(pagesKey)}
-		if h.store.SawPage() || programs.SawPage() {
-			mark.Op = wire.Put
+		if h.control.ClusterVersion() < version.Collections {
+			continue
 		}
-		if !hasPages && h.control.ClusterVersion() >= version.Collections && (mark.Op == wire.Put || began.Sub(asked) >= pagesKeyGap) {
+		began, saw := clock.Now(), h.store.SawPage() || programs.SawPage()
+		if !marked && (saw || began.Sub(asked) >= pagesKeyGap) {
+			mark := wire.Request{Op: wire.Get, Range: ranges.SystemRange, Key: []byte(pagesKey)}
+			if saw {
+				mark.Op = wire.Put
+			}
 			resp, err := do(mark)
-			asked, hasPages = began, err == nil && resp.Code == wire.OK
+			asked, marked = began, err == nil && resp.Code == wire.OK
 		}
-		if hasPages {
+		if marked || saw { // A full disk may refuse the mark.
 			h.collectOnce(ctx, do)
 			rest = max(garbageGap, garbageRests*clock.Now().Sub(began))
 		}
