@@ -129,8 +129,10 @@ func (c Copy) mayBegin(ctx context.Context, shard bool) error {
 	} else if shard {
 		return fmt.Errorf("%s has only its own slots of a Redis Cluster; run this with --add for each primary", c.From.Name)
 	}
-	for _, err := range c.To.Scan(ctx, nil, nil, 1) {
-		return cmp.Or(err, errors.New("the cluster is not empty; --add copies the keys that it lacks"))
+	for pair, err := range c.To.Scan(ctx, nil, nil, 0) {
+		if err != nil || !wire.IsPage(pair.Key) { // A page that has a head comes behind that.
+			return cmp.Or(err, errors.New("the cluster is not empty; --add copies the keys that it lacks"))
+		}
 	}
 	return nil
 }

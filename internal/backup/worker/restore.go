@@ -144,6 +144,9 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 	for err == nil {
 		var page wire.Response
 		page, err = settled(db.Do(ctx, req))
+		if len(page.Pairs) > 0 && wire.IsMessage(page.Pairs[0].Key) { // Nobody can delete those, and they expire.
+			page.HidePages(false)
+		}
 		if len(page.Pairs) > 0 {
 			v.Key = new(api.Key(page.Pairs[0].Key))
 		}

@@ -31,6 +31,7 @@ type atom struct {
 
 	publishes bool // It is a PUBLISH, whose key no client may name.
 	hidesNil  bool // Nil is no reply: it is a pack, or a run of a command that blocks.
+	woken     bool // It is such a run, and not the first.
 
 	keyQueue *router.KeyQueue // Of its part.
 }

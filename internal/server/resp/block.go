@@ -50,6 +50,7 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 	if last := c.runBlocked(cmd); last != nil {
 		return last
 	}
+	cmd.atom.woken = true
 	w := c.server.blocked.add(wait)
 	defer c.server.blocked.remove(w)
 	var timeout <-chan time.Time
@@ -98,7 +99,7 @@ func (c *conn) runBlocked(cmd *command) *command {
 	if run.atom == nil {
 		return run
 	}
-	run.resp3, run.atom.hidesNil = c.resp3, true
+	run.resp3, run.atom.hidesNil, run.atom.woken = c.resp3, true, cmd.atom.woken
 	defer p.lookClosely()()
 	p.submit(run)
 	p.await(func() bool { return run.finished })
@@ -107,6 +108,9 @@ func (c *conn) runBlocked(cmd *command) *command {
 	}
 	return replying(nil)
 }
+
+// wasWoken reports whether c's client expects to wait, so that a pause of the node is no sign that it has given up. A close is.
+func (c *command) wasWoken() bool { return c.atom != nil && c.atom.woken }
 
 func (c *conn) mustUnblock() bool {
 	c.pipe.mu.Lock()

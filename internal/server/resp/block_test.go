@@ -224,3 +224,16 @@ func TestABlockedCommandWithMuchBehindIt(t *testing.T) {
 		reader.expect("[['s' [['1-0' ['f' 'v']]]]]", "OK", "nil")
 	})
 }
+
+func TestAPauseOfTheNodeFailsNoPopThatWasBlocked(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := open(t, nil)
+		c := d.dial()
+		c.send("BLPOP q 0")
+		time.Sleep(time.Second)
+		d.wakeFrom(time.Minute)
+		time.Sleep(time.Second)
+		d.dial().script("RPUSH q job => 1")
+		c.expect("['q' 'job']")
+	})
+}

@@ -128,6 +128,7 @@ func TestCollectionsHideTheirPagesAndLeaveNone(t *testing.T) {
 	c.run("set", "allow-flush", "true")
 	db.says("OK", "flushdb")
 	c.awaitPages()
+	db.says("0", "publish", "news", "The log of messages is no key of a client's.")
 	c.run("restore", "--from", dir)
 	db.says("500", "lpos", "kept", "changed")
 	db.says("1000", "lpos", "a", "last")
