@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -226,7 +227,11 @@ func startRedis(t *testing.T) *server {
 	if version, _ := exec.Command("redis-server", "--version").Output(); !strings.Contains(string(version), "v=7.0.") {
 		return nil
 	}
-	dir := t.TempDir()
+	dir, err := os.MkdirTemp("", "") // With the test's name in it, the path would be too long for a socket.
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
 	process := exec.Command("redis-server", "--port", "0", "--unixsocket", "s", "--save", "", "--dir", dir)
 	if err := process.Start(); err != nil {
 		t.Fatal(err)
