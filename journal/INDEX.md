@@ -248,6 +248,7 @@ Written by `go run ./tools/journal`.
 - [A blocked pop ran for a client whose close was stuck behind its commands](bugs/a-close-behind-a-full-socket.md)
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
 - [A key that a frozen leader logs as it wakes can expire early, if all machines then lose power](bugs/a-key-logged-on-waking-can-expire-early.md)
+- [A long read of a collection that lay in two ranges never succeeded](bugs/a-long-read-across-ranges-never-ends.md)
 - [One MULTI of EXPIREs takes all nodes to twice their memory, and again at each start](bugs/a-multi-of-expires-keeps-a-cluster-down.md)
 - [A new connection's pipeline of writes and reads of long values runs out of time](bugs/a-new-pipeline-of-long-reads-runs-out-of-time.md)
 - [A read missed a transaction that had been answered, after a transfer failed](bugs/a-read-passes-the-lock-that-it-met.md)

@@ -40,7 +40,7 @@ its share, the backup starts again. It is paced like moves: see move-rate in "dr
 	// This gains a backup that outlasts restarts and holds no write: in six runs the slowest write took 16 to 42 ms, against 16 to 104.
 	// It is off because a restore may then have part of a transaction. Turn it on if nodes restart too often for a backup
 	// to end, or if no client uses transactions. See journal/decisions/backup-of-one-instant.md.
-	cmd.Flags().BoolVar(&perKey, "per-key", false, "read each key at a moment of its own: no restart starts the backup again, but a restore may tear transactions")
+	cmd.Flags().BoolVar(&perKey, "per-key", false, "read each key at a moment of its own: no restart starts the backup again, but a restore may tear transactions and Redis collections")
 	return jobCommand(cmd, TargetFlags(cmd), "to", func(ctx context.Context, cfg job.Config) (any, string, error) {
 		m, err := job.Backup(ctx, cfg, perKey)
 		if err != nil {

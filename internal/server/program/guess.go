@@ -18,7 +18,7 @@ var errGuessed = errors.New("the reply rests on values that are neither confirme
 // Whether any other answers must show in a read, which holds up no queue. See setAside.
 // Only a key that is needed alone may come from the disk, since reads go side by side and guesses do not.
 func (k *Keys) guess(key []byte, alone bool) (known bool, _ error) {
-	if k.job.wary || !k.runner.node.SpanOf(k.job.req.Key).Contains(key) {
+	if !k.mayGuess(key) {
 		return false, nil
 	}
 	began := clock.Now()
@@ -33,4 +33,8 @@ func (k *Keys) guess(key []byte, alone bool) (known bool, _ error) {
 	}
 	k.view[string(key)] = state{Held: statemachine.Held{Value: value, Found: found}, guessed: true}
 	return true, nil
+}
+
+func (k *Keys) mayGuess(key []byte) bool {
+	return !k.job.wary && k.runner.node.SpanOf(k.job.req.Key).Contains(key)
 }

@@ -22,6 +22,8 @@ const (
 	// MaxRunBytes bounds what one run reads, adds and Spends.
 	MaxRunBytes = 16 << 20
 
+	leavesAtOnce = 16
+
 	entryMemoryBytes, linkMemoryBytes = 56, 32
 )
 
@@ -43,6 +45,11 @@ type Store interface {
 	Reserve(bytes int) error
 	// NewID returns a random number.
 	NewID() ID
+}
+
+// A FarStore is a Store whose Gets may each take a round trip, unless it has been told of them together.
+type FarStore interface {
+	ReadAhead(keys [][]byte) error
 }
 
 // A Forest is the trees that one run uses.
@@ -149,6 +156,7 @@ func (f *Forest) Copy(t *Tree, name []byte) {
 func (t *Tree) detach(p *page) {
 	p.changed = true
 	for i := 0; i < len(p.entries) && p.level > 0; i++ {
+		t.readAhead(p, i, 1, maxCount)
 		t.detach(t.child(p, i))
 		p.entries[i].number = 0
 	}
@@ -188,6 +196,28 @@ func (t *Tree) child(p *page, i int) *page {
 		l.page = c
 	}
 	return l.page
+}
+
+// readAhead precedes child in a pass that goes on by step, over so many entries at most. Since that may
+// end early, it announces leaves to a FarStore only once it has read as many.
+func (t *Tree) readAhead(p *page, i, step, entries int) {
+	if p.level != 1 || p.entries[i].page != nil {
+		return
+	}
+	t.passed++
+	store, isFar := t.forest.store.(FarStore)
+	if !isFar || t.passed <= max(leavesAtOnce, t.announced) {
+		return
+	}
+	var keys [][]byte
+	for ; 0 <= i && i < len(p.entries) && entries > 0 && len(keys) < leavesAtOnce; i += step {
+		if e := p.entries[i]; e.page == nil {
+			keys = append(keys, pageKey(t.name, t.head.ID, e.number))
+		}
+		entries -= p.entries[i].count
+	}
+	t.announced = t.passed - 1 + len(keys)
+	t.forest.Check(store.ReadAhead(keys))
 }
 
 // save writes the changed pages, and the head. A tree with neither entries nor a note is deleted.

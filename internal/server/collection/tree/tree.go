@@ -17,6 +17,8 @@ type Tree struct {
 	root   *page
 	freed  []uint64 // The stored pages that it no longer has.
 
+	passed, announced int // Counts of leaves. See readAhead.
+
 	stored             bool
 	replaces, replaced bool
 }
@@ -86,7 +88,13 @@ func (t *Tree) walk(p *page, from, to int, backward bool, yield func(key, value 
 		}
 		switch {
 		case start >= to || start+e.weight() <= from:
-		case p.level == 0 && !yield(e.key, e.value), p.level > 0 && !t.walk(t.child(p, i), from-start, to-start, backward, yield):
+			continue
+		case backward:
+			t.readAhead(p, i, -1, start+e.weight()-from)
+		default:
+			t.readAhead(p, i, 1, to-start)
+		}
+		if p.level == 0 && !yield(e.key, e.value) || p.level > 0 && !t.walk(t.child(p, i), from-start, to-start, backward, yield) {
 			return false
 		}
 	}
