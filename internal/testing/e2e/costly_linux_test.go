@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -45,14 +46,51 @@ var costlyArgs = map[string]string{
 	"range": "long/ long0", "scan": "0 COUNT 1000", "keys": "long/*", "dbsize": "", "delrange": "long/ long0",
 }
 
+// collectionArgs is the same for the commands of collections, by the shape of their arguments. N is the number of KEYS.
+// They meet a long string only to refuse it.
+var collectionArgs = byCommand(map[string]string{
+	"KEY":                 "hgetall hkeys hlen hrandfield hvals llen lpop rpop scard smembers spop srandmember xlen zcard zpopmax zpopmin zrandmember",
+	"KEY 0":               "hdel hexists hget hmget hscan hstrlen lindex lpos lpush lpushx rpush rpushx sadd sismember smismember srem sscan xdel zmscore zrank zrem zrevrank zscan zscore",
+	"KEY 0 1":             "hincrby hincrbyfloat hmset hset hsetnx lrange lrem lset ltrim zadd zcount zincrby zrange zrangebyscore zremrangebyrank zremrangebyscore zrevrange zrevrangebyscore",
+	"KEY - +":             "xrange xrevrange zlexcount zrangebylex zremrangebylex zrevrangebylex",
+	"KEYS":                "sdiff sdiffstore sinter sinterstore sunion sunionstore",
+	"KEYS 1":              "blpop brpop bzpopmax bzpopmin",
+	"N KEYS":              "sintercard zdiff zinter zintercard zunion",
+	"long/000 N KEYS":     "zdiffstore zinterstore zunionstore",
+	"N KEYS LEFT":         "lmpop",
+	"1 N KEYS LEFT":       "blmpop",
+	"N KEYS MIN":          "zmpop",
+	"1 N KEYS MIN":        "bzmpop",
+	"KEY long/000":        "rpoplpush",
+	"KEY long/000 1":      "brpoplpush smove",
+	"KEY KEY LEFT LEFT":   "lmove",
+	"KEY KEY LEFT LEFT 1": "blmove",
+	"long/000 KEY 0 1":    "zrangestore",
+	"KEY BEFORE x x":      "linsert",
+	"KEY * x x":           "xadd",
+	"KEY MAXLEN 0":        "xtrim",
+	"STREAMS KEY 0":       "xread",
+})
+
+func byCommand(shapes map[string]string) map[string]string {
+	args := map[string]string{}
+	for shape, commands := range shapes {
+		for command := range strings.FieldsSeq(commands) {
+			args[command] = strings.ReplaceAll(shape, "N KEYS", fmt.Sprint(costlyKeys, " KEYS"))
+		}
+	}
+	return args
+}
+
 // uncostly are the other commands. Scripts and transactions are the forms in which the costly ones are sent, and a flush is a DELRANGE.
 const uncostly = `auth hello quit ping echo select client cluster command config info time script unwatch
-	multi exec discard eval eval_ro evalsha evalsha_ro flushdb flushall`
+	multi exec discard eval eval_ro evalsha evalsha_ro flushdb flushall
+	publish pubsub subscribe psubscribe unsubscribe punsubscribe`
 
 func TestEveryCommandIsKnownToBeCostlyOrNot(t *testing.T) {
 	for _, name := range resp.Commands() {
-		if _, costly := costlyArgs[name]; costly == slices.Contains(strings.Fields(uncostly), name) {
-			t.Errorf("%s must be in either costlyArgs or uncostly", name)
+		if _, costly := costlyArgs[name]; (costly || collectionArgs[name] != "") == slices.Contains(strings.Fields(uncostly), name) {
+			t.Errorf("%s must be in costlyArgs, collectionArgs or uncostly", name)
 		}
 	}
 }
@@ -60,14 +98,19 @@ func TestEveryCommandIsKnownToBeCostlyOrNot(t *testing.T) {
 // A costlyRequest is one command on every long value, or as often on one of them, in one form.
 type costlyRequest struct{ form, command, keys string }
 
-// drawCostly returns every request once. Those that have exhausted nodes come first.
+// drawCostly returns every request once. Those that have exhausted nodes come first, and those of collections last.
 func drawCostly(rng *rand.Rand) []costlyRequest {
 	all := []costlyRequest{
 		{"multi", "expire", "all"}, {"largest", "expire", "all"}, {"pipeline", "expire", "all"},
 		{"transactions", "append", "all"}, {"quartets", "expire", "all"}, {"absent", "append", "all"},
 	}
+	return drawRest(rand.New(rand.NewPCG(*costlySeed, 1)), drawRest(rng, all, costlyArgs), collectionArgs)
+}
+
+// drawRest appends every other request of those commands, in a random order.
+func drawRest(rng *rand.Rand, all []costlyRequest, args map[string]string) []costlyRequest {
 	known := len(all)
-	for _, command := range slices.Sorted(maps.Keys(costlyArgs)) {
+	for _, command := range slices.Sorted(maps.Keys(args)) {
 		for _, form := range []string{"pipeline", "multi", "transactions", "quartets", "script"} {
 			for _, keys := range []string{"all", "one"} {
 				if r := (costlyRequest{form, command, keys}); !slices.Contains(all[:known], r) {
@@ -88,7 +131,7 @@ func (r costlyRequest) commands() (commands [][]any) {
 	for i := 0; i < costlyKeys && r.keys == "all"; i++ {
 		keys[i] = costlyKey(i)
 	}
-	args := strings.NewReplacer("KEYS", strings.Join(keys, " "), "PAIRS", strings.Join(keys, " x ")+" x").Replace(costlyArgs[r.command])
+	args := strings.NewReplacer("KEYS", strings.Join(keys, " "), "PAIRS", strings.Join(keys, " x ")+" x").Replace(cmp.Or(costlyArgs[r.command], collectionArgs[r.command]))
 	if !strings.Contains(args, "KEY") {
 		keys = keys[:3]
 	}
