@@ -12,16 +12,17 @@ The loops take 0.6 cores, and are in a round for 1.4 to 1.9 s a second. Every wr
 | The same at all times | Not built. A tied goroutine needs a second thread to wake it, and where there is no beat cores are plentiful |
 
 ## What it gains by itself
-Twelve nodes with 45 GB took it and gave it up together, every 6 s. These are the median second's figures at the steadiest load machine, in ms, over 29 to 40 seconds of each.
+Twelve overloaded nodes with 45 GB took it and gave it up together, every 20 s, seven times. These are the median second's figures over nine load machines, without each turn's first two seconds. A failed request counts as 10 s.
 
-| | Write p50 | Write p99 | The hot range's p99 | Read p50 | Read p99 |
+| | Write p50, ms | Write p99 | Read p50 | Read p99 | Failed, in about 123 s |
 |---|---|---|---|---|---|
-| Without; a minute later | 85; 88 | 590; 485 | 209; 352 | 7.1; 6.7 | 358; 467 |
-| With | **38; 32** | **356; 311** | 114; 354 | 8.3; 8.6 | 668; 602 |
+| Without | 143 | 10,000 | 22 | 10,000 | 4.7 million |
+| With | **56** | **3,310** | 19 | 10,000 | 4.0 million |
 
-The two windows overlap by a little. The other steady load machines showed the same.
+The write p50 was lower in all seven pairs. An earlier trial changed every 6 s, and had 85 and 88 ms without it, and 38 and 32 with. Its p99s were 590 and 485 against 356 and 311 for writes, and 358 and 467 against 668 and 602 for reads.
+Those were read from the load while it ran, and so [leave out the slowest requests](../measurements/a-quarter-of-full.md#wrong-guesses-and-mistakes).
 
-**It makes no CPU.** On machines that are full, reads that miss the cache pay for it. We chose writes, since their p99 is the main job's number, and a late loop makes more work: a leader that is behind lets its followers read the keys of conditional writes too.
+**It makes no CPU, and does not end an overload.** On machines that are full, reads that miss the cache pay for it. We chose writes, since their p99 is the main job's number.
 
 ## What it needs
 Root, `CAP_SYS_NICE`, or a limit on niceness that allows -10, which `drover.service` sets. Without those, as in the supplied Kubernetes files, the node runs as before. The commit "Try precedence for loops, and two rules for weights, by turns" has the switches.
