@@ -15,12 +15,12 @@ The floor's write p99 was 58 to 74 ms at the start and 93 to 109 at the end, whe
 | Trial | What it had | Result |
 |---|---|---|
 | 1 | Pebble. Precedence and two rules for weights, by turns | The profiles below. Its loads were killed, so it has no counts |
-| 2 | Shelves, with precedence | After three minutes a node took 1.3 to 2.1 cores, and the sound load machines saw a write p99 of about 150 ms. On Pebble at that age it was 2.2 cores and 350 ms. No counts either |
+| 2 | Shelves, with precedence | In its third and fourth minutes the mean node took 1.7 cores. On Pebble that was 1.8 at the same age, and 2.2 once files were being rewritten. No counts either |
 | 3 | Pebble, with precedence and [more dead values](../decisions/dead-values-while-busy.md). Two rules for weights by turns, and then the growth | **23.8 million of about 348 million requests failed,** 8.5 million of them dropped by the load. The moves took about 240 s. No answer was wrong, and all was read back |
 | 4 | The same without a growth, with [precedence](../decisions/loops-go-first.md) by turns, and nine load machines | **9.9 million of about 135 million failed.** No answer was wrong, and all was read back |
 
 ## Where a node's CPU goes
-Six nodes of trial 1 with about 2,100 leaders each, after five minutes. A machine had 2.3 cores in the node, 0.6 in the network's tunnel, 0.2 in the kernel's threads, 0.3 stolen and 0.5 idle.
+Six nodes of trial 1 after five minutes. They had taken over from weak nodes, and so had about 2,100 leaders and 52,000 requests a second, where a fair share is 1,458 and 40,000. A machine had 2.3 cores in the node, 0.6 in the network's tunnel, 0.2 in the kernel's threads, 0.3 stolen and 0.5 idle.
 
 | Part | Cores | In `quarter`, with 10 GB |
 |---|---|---|
@@ -31,7 +31,7 @@ Six nodes of trial 1 with about 2,100 leaders each, after five minutes. A machin
 | Clients' sockets, and reads from memory | 0.24 | 0.23 |
 | Go's scheduler and collector, and the rest | 0.14 | 0.13 |
 
-So the data costs 0.7 cores, on a machine that has about 2.4 to give. A node leads 3.75 GB and caches 4.8, so it misses as soon as it takes a fifth more leaders, or any that are new to it.
+So storage takes 0.7 cores more, on a machine that has about 2.4 to give. A node leads 3.75 GB and caches 4.8, so it misses as soon as it takes a fifth more leaders, or any that are new to it.
 The hot range's two followers are as short as its leader, and only the leader is relieved for it.
 During the growth an old node still took 2.3 cores with 1,200 leaders. Its compactions rose from 5 to 20 MB/s, and warming took 0.2 cores until well after the last move.
 
@@ -42,10 +42,10 @@ During the growth an old node still took 2.3 cores with 1,200 leaders. Its compa
 | A weight rises over 60 s, and only while its node is within 1.25 times its peers' delay | Seven of twelve nodes were lowered at once, four of them on sound hosts |
 | That, and near the limit all lost weight together is at most that of two nodes (`b3aee41a`, `6cb9c42d`) | On shelves leaders moved a third less, but write p99 was 320 ms against 150, after a restart and with more stolen. In turns of 90 s on Pebble it had 234 and 389 ms, and today's rule 279 and 135. Hosts took 0.58 and 0.65 cores in its turns, and 0.61 and 0.34 in the others |
 
-The third was reverted: it never showed a gain, and it left nodes 600 ms behind without relief. These p99s too were read while the load ran.
+The third was reverted: it never showed a gain, and it left nodes 600 ms behind without relief. All these p99s were read while the load ran, and so are too low.
 
 ## What stands in the way
-A node needs about 0.7 cores less. Shelves give about half of that, and replication by frames from a flat table is estimated to give the rest. Neither is the default, or built.
+A node needs about 0.7 cores less. Shelves saved 0.1 to 0.5 here, and are not the default. Replication by frames from a flat table would take from the loops' 0.6, and is not built.
 A build that no longer exists had shelves as the default, cheaper calm replicas and precedence. Its `quarter` failed nothing, and an earlier form without precedence still failed 5.5% of `full`. That is from notes, and cannot be repeated.
 
 ## Wrong guesses and mistakes
