@@ -28,6 +28,9 @@ The rate of a whole node under a limited credential was not measured.
 
 ## What went wrong
 - **A blocked `XREAD` kept a withdrawn right.** Blocked commands were thought to be programs, which carry the rights of the moment. But a read of one collection is none. It was found by reading.
+- **A node that had been down honoured a withdrawn grant** in its first 0.1 s, by the list on its disk. An independent check wrote through it 4 times of 4. It now waits for the planner's first reply,
+  or for as long as its peers need to remind it of a newer list. Waiting for the planner alone would have stopped all teams while the system range is down.
+  In a cluster of over 15 nodes most go by their relay's first answer, which is as old if the two were down together and start at the same moment.
 - **A write was refused as a read.** The client first asks for the range's clock, with a `Get` of the same key. That reads no key, and now passes.
 - `AUTH` is queued within `MULTI`, and takes effect while `EXEC` builds the commands. Those behind it would have been judged as another's, so a limited connection may not send it there.
 

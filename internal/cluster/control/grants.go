@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/rights"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -33,10 +34,19 @@ type rightsTable struct {
 	byName map[string]*rights.Rights
 }
 
-// RightsOf returns what a name with the role limited may do, or nil if the node has yet to join. It never blocks.
+// knowsGrants is false while the member list may be from before the node was down.
+func (a *Agent) knowsGrants() bool {
+	if since := a.listening.Load(); !a.link.hasList.Load() && since != 0 && clock.Now().Sub(clock.Time(since)) >= remindTime {
+		a.link.hasList.Store(true)
+	}
+	return a.link.hasList.Load()
+}
+
+// RightsOf returns what a name with the role limited may do, or nil if the node cannot tell yet. It never blocks.
 func (a *Agent) RightsOf(name string) *rights.Rights {
+	known := a.knowsGrants() // Before the list, which may arrive meanwhile.
 	list, table := a.MemberList(), a.rights.Load()
-	if list == nil {
+	if list == nil || !known {
 		return nil
 	} else if table == nil || table.of != list {
 		table = &rightsTable{list, make(map[string]*rights.Rights, len(list.Grants))}

@@ -118,7 +118,7 @@ func (c *conn) buildWithinRights(v *verb, args [][]byte) *command {
 	}
 	r := c.server.Rights(c.holder.name)
 	if r == nil {
-		return refusing(errNoCluster)
+		return refusing(tryAgain + " " + rights.NotYetKnown)
 	} else if len(r.Readable) == 0 { // So no program takes rights along before the cluster has grants, when its leader might not know them.
 		return denying(r.Deny("use '" + v.name + "'"))
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
@@ -133,6 +134,32 @@ func TestALimitedCredentialKeepsToItsPrefixes(t *testing.T) {
 	s.answers("NOPERM", "GET", "catalog/1")
 	if _, _, err := s.db.Get(ctx, []byte("catalog/1")); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("a withdrawn right gives %v", err)
+	}
+}
+
+func TestANodeThatWasDownHonoursNoWithdrawnGrant(t *testing.T) {
+	needsCores(t, 2)
+	s, ctx := startShared(t), testContext(t)
+	s.run("grant", "shop", "--write", "shop/")
+	s.awaitGrants(1)
+	n := s.Node(1)
+	eventually(t, func() error {
+		if list, err := membership.Load(n.Dir); err != nil || len(list.Grants) == 0 {
+			return fmt.Errorf("the grant is not on its disk: %v", err)
+		}
+		return nil
+	})
+	check(t, n.Stop(ctx))
+	eventually(t, func() error { _, err := s.Run(ctx, "grant", "shop", "--none"); return err })
+	check(t, n.Start())
+	for refused := false; !refused; time.Sleep(time.Millisecond) {
+		eager := redis.NewClient(&redis.Options{Addr: n.RESP, TLSConfig: s.as(t, "shop"), MaxRetries: -1, DialerRetries: 1, ReadTimeout: hangTimeout})
+		err := eager.Set(ctx, "shop/1", "late", 0).Err()
+		eager.Close()
+		if err == nil || ctx.Err() != nil {
+			t.Fatalf("its write ends with %v", err)
+		}
+		refused = strings.HasPrefix(err.Error(), "NOPERM")
 	}
 }
 
