@@ -179,6 +179,7 @@ Written by `go run ./tools/journal`.
 - [`full` at full size](measurements/full-size.md)
 - [Growth on one disk, beside release 0.2.0](measurements/grow-beside-0.2.0.md)
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
+- [An independent check of collections, prefixes, grants and margins](measurements/independent-check-of-collections.md)
 - [An independent check of old disks, frozen clocks and expiry](measurements/independent-check-of-disks-and-clocks.md)
 - [An independent check of everyday use](measurements/independent-check-of-everyday-use.md)
 - [An independent check of founding, restores, the Redis port, recovery and upgrades](measurements/independent-check-of-founding-restores-and-upgrades.md)
