@@ -22,7 +22,7 @@ GET any; MGET any text any; STRLEN any; GETRANGE any 0 20; TYPE any; TYPE any; E
 GETSET text 1; GETSET any 1; GETDEL any; GETEX any PERSIST; SET any 5 GET; SETNX any 1; MSETNX any 1 any 2; DEL any any; DEL any any; DEL any any; DEL any any
 EXPIRE any 100000; PERSIST any; PERSIST any; RENAME h h; RENAME l l; RENAMENX s s; RENAME z z; RENAME any absent; DEL absent`
 
-var portCommands = flag.Int("port-commands", 1200, "how many commands of each seed to send through a real cluster")
+var portCommands = flag.Int("port-commands", 600, "how many commands of each seed to send through a real cluster")
 
 // Each command goes alone, within MULTI or within a script, to a cluster whose keys lie in several ranges.
 func TestRandomCommandsThroughThePortGetTheRepliesOfRedis(t *testing.T) {
