@@ -1,6 +1,6 @@
 # Redis collections as counted trees of ordinary keys
 
-**State: begun.** The stored format, the tree and 89 commands exist as pure code, in `internal/server/collection`. **No port offers them,** and none may until types are checked and garbage is collected. [What is left](#what-is-left) is the list.
+**State: offered,** at the Redis port and from cluster version 0.5: 97 commands, blocking, and pub/sub. [What is left](#what-is-left) is at the end.
 
 **The problem.** Of 26 ordinary uses of Redis software, 17 run. The other nine need collections or pub/sub, and among them is every job queue.
 
@@ -73,7 +73,7 @@ BullMQ's jobs a second in the trial, with two changes to [programs](scripts.md):
 Three things differ from the trial:
 - A run that ends at a limit of size answers without testing all that it read, so with a stale guess the trial could give an error that was never true. Such a run is repeated with confirmed reads. So is any whose Commit has failed.
 - Only the range of the first key is guessed. A guess in another that had just lost its majority would hold up the whole queue in its Commit, where a read is set aside after 0.25 s.
-- Only values in memory, of up to 16 KiB, are guessed, so a slow disk is met by a read too.
+- At first only values in memory were guessed, so that a slow disk is met by a read too. That cost BullMQ most of its rate: see [below](#three-changes-for-speed).
 
 Scripts a second that each read ten undeclared keys of 10,000 and increment one, on three local nodes. The machine was crowded, so a round trip was dear, and an idle one will gain less. The runs alternated.
 
@@ -82,28 +82,100 @@ Scripts a second that each read ten undeclared keys of 10,000 and increment one,
 | 50 connections | 155, 185, 190 (the count after 20 s) | 5,487, 5,874, 5,935 |
 | One | 118, 129, 139 | 723, 702, 766 |
 
-`chaos` passed with it for 30 s of killed coordinators, and 50 s of kills, pauses and partitions, with 10,061 transactions through Redis. BullMQ was not run again, since it needs collections.
+`chaos` passed with it for 30 s of killed coordinators, and 50 s of kills, pauses and partitions, with 10,061 transactions through Redis.
 
 One queue for each range in `Runner` gained nothing for BullMQ, and 1.4 times where producers and consumers had different first keys. A slow script would hold up its range, so it is not to be built.
 
+## Types
+| Question | Chosen | Instead of |
+|---|---|---|
+| How does a write that uses a string refuse a head? | The flag `wire.IfString`, which the port sets only from version 0.5. The answer is No, with the kind in its number, so a retry gets it too. A leader that decides an `INCR` drops the flag | Having replicas know a head by themselves. One of 0.4.0 would apply the same entry otherwise, as soon as a backup with collections was restored during an upgrade. With the flag such a restore is harmless, and is allowed |
+| How does `INCR` choose its error? | By the same flag | A read after the failure, as designed. In a pipeline that sees later writes |
+| Can `APPEND` build a head? | The flag tests the result too | |
+| What does a `GET` or `SET` pay? | It looks for a page's tag in the key, and for the mark in the value. The check of cost gave 1,980 statements for a Redis `GET` where it expected 1,949, and 11,341 for a `SET` where 11,290, with the checks of rights that came at the same time. The native port tests nothing | |
+
+A node does not refuse the flag before the upgrade is finished: no client of ours sends it then, and a node that had yet to hear of the version would refuse its peers.
+The marks are reserved by chance alone. Somebody who knows them and can choose a Go program's bytes can forge a head, and the manual says so.
+
+## The collector
+`garbage.go` has the order of its steps. The design ended with "finds the head missing; deletes". Between those two a collector can stand still while the pages go and a restore brings them back under their old ID.
+So the deletion also has the condition that the first page is untouched since before the look at the restore. A test begins and ends a restore before every step.
+
+| How does a leader know that it has pages? | Verdict |
+|---|---|
+| A count in `Measured`, as designed | Not built. It is replicated state, so a format of its own, and a large range is scanned only once a quarter has changed |
+| Every leader walks all its keys | Not built. Clusters that have only strings would pay for ever |
+| An index of collections with pages | Not built. Each would need a transaction across ranges, and a restore of a prefix would lose it |
+| **One key in the system range, written by the first node that sees a page** | Until then a node reads that key every 15 s, and does nothing else. At first that was a minute, and a test waited 70 s for a new leader. The price: with one large collection, all ranges of strings are walked, for a quarter of the time at most |
+
+## Blocking
+The connection's reader blocks. Each run goes through the pipeline, so it has the usual order, guard and `UNKNOWN`, and only a nil reply is dropped. A poller is a timer and no goroutine, since one `BLPOP` may name 16,000 keys.
+
+Three things were wrong, or would have been:
+- The lookout lets a closed client's write be sent again for 0.5 s. A blocking run asks the socket just before, and every millisecond while it is open.
+- A close is stuck behind a full socket, so a client that had pipelined 300 KB behind its `BRPOP` and left still got an element. An independent check found it. Such a pop now gets `TRYAGAIN`.
+- After a pause of its node a blocked pop failed when its job came, however much later. The rule for pauses now spares a run that was woken.
+
+## Pub/sub
+The design had a hidden stream, trimmed to 10 s. The log is plain keys with a time to live instead, and a key for its end: no tree, no trimming, and a scan brings many messages. Its keys have the shape of pages, so all that hides those hides them.
+`SUBSCRIBE` and `UNSUBSCRIBE` wait for one round of the node's reader, and so need no position of their own.
+
+**A wrong guess:** that a script's messages could be part of its transaction, which is simpler and publishes exactly once. With 50 connections whose scripts each set a key of their own and published, all raced for the log's end, and the benchmark stopped at an error.
+Now they travel back in the reply, and the client's node publishes them: 3,300 scripts a second, or 2,883 over two ranges, beside 15,432 that do not publish. A plain `PUBLISH` did 9,083, and 18,639 in one pipeline.
+The price is that those are at most once, and may pass each other.
+
+## Three changes for speed
+Three local nodes on eight cores, with data in memory. Others kept the machine's load at about 20, and each figure is one run, so only large ratios mean anything.
+
+| | `LPUSH`, one pipeline | BullMQ, added | Done |
+|---|---|---|---|
+| Only guesses from memory | 773 | 598 | 340 |
+| With packs | 17,295 | 1,125 to 1,326 | 346 to 510 |
+| And guesses from the disk | | 1,884 | 1,619 |
+
+1. **Packs.** The reader waits for a pack, which it did anyway for the second of two programs on one key. One that meets a limit answers nil, and its members go one by one. The design had those before the culprit run again together, which needs more protocol for a rare case.
+   Letting programs follow each other in a chain was not tried: the coordinator of transactions has only seen heads.
+2. **Guesses from the disk.** Packs hardly helped the workers. The first guess was that their commits failed, but 651 of about 680 held. Their scripts look for keys that never existed, which no cache knows, and each took a confirmed read.
+   A key that is needed alone may now be fetched, for 10 ms at most and eight at a time. After that an ordinary read sets the program aside as before.
+3. **Splits** count a page for its collection, and cut before a head unless that collection fills a part. Their gain was not measured.
+
+A read of one collection needs no program, and no second look at the head. After 24 gets it becomes one.
+
+## Figures
+At a load of about 20, with 50 connections and 200 bytes: `SET` 32,823 a second, `LPUSH` 11,705 (0.36 of it), `RPOP` 11,342 (0.35), `HSET` of one large hash 10,642 (0.32), `ZADD` 8,713 (0.27), `ZPOPMIN` 8,987 (0.27).
+So those meet their Must, in one run. A later one beside Redis 7.0.15 with `appendfsync always` fell at a load of 37 to 57, where Drover's `SET` did 4,203 and Redis's 43,956. BullMQ did 759 jobs a second there, and 6,258 on Redis: **an eighth, where the Must is a fifth.**
+Valkey was not run. Nor was a small `HGETALL` measured soundly: it makes one get, which a test counts.
+
+Milliseconds for one caller at the median, in that later run. The long list lay in one range.
+
+| | `GET` | `SET` | `LLEN` | `LINDEX` | `RPUSH` | `LPOP` | `HGET` | `HSET` |
+|---|---|---|---|---|---|---|---|---|
+| 1,000 elements and fields | 0.97 | 1.92 | 1.73 | 3.28 | 3.84 | 3.82 | 2.84 | 3.54 |
+| 10,000,000 elements, 1,000,000 fields | 1.08 | 2.07 | 1.08 | 18.71 | 11.08 | 7.24 | 7.21 | 4.57 |
+
+An idle `BRPOP` on another node woke in 30 ms at the median and 92 at worst, and a message came in 14 and 147, with a round trip at 1 ms. **The Must of 15 and 40 is shown only in virtual time,** where a wake takes 20 ms at most.
+
+## Checks
+20,000 random commands and transactions through a real cluster of six ranges, alone, within `MULTI` and in scripts, with commands on strings among them, got the replies of Redis 7.0.15. That refuses blocking commands in scripts, and Drover does not.
+
+Each queue below ran for 30 s with default options on one node's port, while three nodes grew to five and four were killed in turn.
+
+| | Killed | Confirmed | Not run | Run twice |
+|---|---|---|---|---|
+| BullMQ 6.9.14 | Its own node among them | 1,000 | 0 | 0 |
+| Sidekiq 6.4.1 | The same | 1,890 | 0 | 0 |
+| Celery 5.6.3 | The same, two runs | 1,836; 1,936 | **1**; 0 | 0 |
+| | Only others | 1,950 | 0 | 0 |
+| | Its own, four times | 1,361 | 0 | 0 |
+
+That job's fate was not recorded. Celery takes jobs by `BRPOP`, whose reply dies with its node, and keeps one that it has taken in `unacked` for an hour. Either fits. A test that moves jobs by `BLMOVE` through such kills loses none.
+
 ## What is left
-In this order. Steps 1 to 4 must all be there before any command that stores a collection is turned on.
+- Queues in `chaos`, with a count of the garbage, and an aimed test of the collector with `recover` and with a full disk.
+- The table of figures on a quiet machine, beside Valkey.
+- A queue whose keys a split has parted stays slower until an operator acts. So does a collection that spans ranges.
+- `restore --from redis://` refuses a collection of over 12 MiB, since it writes each as one transaction.
+- Only Linux tells a node that a blocked client has left.
+- `CLIENT LIST` has one node's connections, so BullMQ's list of workers is partial.
 
-1. **A gate** for the new cluster version, over all of the following.
-2. **Checks of type.** The Redis port refuses keys for which `tree.OwnerOf` holds, and strings for which `tree.IsHead` does, also where `APPEND` would build one. `GET`, `MGET`, `STRLEN`, `GETRANGE` and `TYPE` look at the value that they have, and within `MULTI` `TYPE` takes a slice. `TYPE` needs the names of the kinds.
-   `APPEND`, `GETSET`, `GETDEL`, `GETEX` and `SET GET` get a flag that fails them on a head, in `evaluateExpiring`. After a failed `INCR` or `INCRBYFLOAT` the port chooses its error by the value.
-3. **The collector.** `DEL`, `SET`, expiry and the `STORE` commands act on the head alone, and leave its pages. The size scan counts page keys, and a leader that has some walks their heads once a minute, paced.
-   In this order: it sees a page; reads that no restore is unfinished; finds the head missing or of another ID; deletes. It needs aimed tests with restore, `recover`, `RENAME` and `DeleteRange`.
-4. **All that walks or moves keys.** `SCAN`, `KEYS`, `DBSIZE`, `RANGE`, `drover scan` and `get` skip a head's pages with one seek, and `RANGE` gives nil for a head. `DELRANGE`, `FLUSHDB` and `DeleteRange` skip pages, or they could take those of a collection that is newer than their pass over its head.
-   `RENAME` copies a tree with pages under a new ID. `Forest.Replace` and `Tree.Range` can do that, and the note must go along.
-5. **The port.** A `tree.Store` over `program.Keys`, whose `Put` has `KeepTTL`. A verb for each of `collection.Commands`, which do not yet say which arguments are keys. `Env.Matches` from `pattern`, metered. A command's work told to the `Meter`, and the memory of its reply reserved: the tree reserves only its own.
-   After `tree.ErrDamaged` the program commits only its conditions: if they fail it runs again, and otherwise it answers `ERR`. A run may free more pages than a transaction has items, which `Keys.Check` refuses.
-   A read outside `MULTI` runs over plain gets, and after two `ErrDamaged` as a program. `maxLoggedReply` rises to 64 KiB for programs that write, or a long pop can end as `UNKNOWN` and lose its element.
-6. **Packing.** A connection sends as one program those that it has read together, and that share a key. If one passes a limit, those before it run again without it.
-7. **Blocking** pops and moves, and `XREAD BLOCK`, by polling at the port: one poller for each node and key, after 1 ms at first and every 20 ms at last, and at most 5,000 polls a second. A local push wakes it. It wakes the oldest waiter, which runs the plain command only if its client is still connected.
-   In the trial an idle `BRPOP` on another node woke in 11 ms at the median and 24 at worst. Keep that under 15 and 40.
-8. **Pub/sub,** as one hidden stream that is trimmed to 10 s or 16 MiB, and that a node with subscribers polls every 5 ms. A script's messages are appended after its commit, since within it they would lock one key for the whole cluster. A node that falls behind closes its subscribers. `CLIENT LIST` then needs its counts of subscriptions, and BullMQ's list of workers would need all nodes' connections.
-9. **Splits** cut before a head, unless that collection is over half a range. That is only for speed. The manual must name `keep-whole` for a queue of several keys.
-10. **`restore --from redis://`** for these types; queues in `chaos`, with a count of the garbage; BullMQ, Sidekiq and Celery through a growth and kills; the table above measured again, with ten million elements too, and a small `HGETALL` at 0.8 of `GET`; the manual.
-
-Not planned: consumer groups, expiry of fields, `SORT`, geo, bitmaps and keyspace events. To reach the aims, try the end leaves of a list in its head, and a script's name in place of its source.
+Not planned: consumer groups, expiry of fields, `SORT`, geo, bitmaps and keyspace events. To reach the aims, try the end leaves of a list in its head, and a script's name in place of its source: hashing that took 7% of the CPU of BullMQ's leader.
