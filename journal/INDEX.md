@@ -239,11 +239,9 @@ Written by `go run ./tools/journal`.
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
-- [A small node that is short of CPU can pass its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
-- [A failure of `bench failover` was not traced](bugs/untraced-failures-of-the-last-check.md)
 
 ## Closed bugs
 - [A blocked pop ran for a client whose close was stuck behind its commands](bugs/a-close-behind-a-full-socket.md)
@@ -766,6 +764,7 @@ Written by `go run ./tools/journal`.
 - [With two stalled disks, writes ended as unknown in place of being refused](bugs/stalled-majority-takes-writes.md)
 - [A node's start could stand still for a minute or two](bugs/start-stands-still.md)
 - [A starved node refused some of a bulk load](bugs/starved-node-refuses-a-bulk-load.md)
+- [A small node that was short of CPU passed its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [Without a planner, the status called nodes with stalled disks live, and hid their ranges](bugs/status-hides-stalled-disks.md)
 - [Without the system range, `status` can omit an unfinished restore](bugs/status-omits-a-restore.md)
 - [SIGTERM dropped the replies to commands that it had applied](bugs/stop-drops-replies.md)
@@ -806,6 +805,7 @@ Written by `go run ./tools/journal`.
 - [A node that had just started took its cluster for one of 0.2.0](bugs/unknown-version-taken-for-old.md)
 - [One failed read at a start ended the warning of lost writes](bugs/unread-fork-is-forgotten.md)
 - [A flood of large Redis gets had other clients' small commands refused](bugs/unread-gets-take-the-redis-credit.md)
+- [`bench failover` failed requests once all traffic passed through its proxy](bugs/untraced-failures-of-the-last-check.md)
 - [A bad sector in one payload costs the store if it cannot be written again](bugs/unwritable-payload-costs-the-store.md)
 - [Until an upgrade was finished, a load could remove a script that 0.3.0 had loaded](bugs/upgrade-forgets-a-script.md)
 - [Valid Lua gave other results than on Redis](bugs/valid-lua-gives-other-results.md)

@@ -7,4 +7,4 @@ Status: open.
 **Cause.** Not traced. Each such delete writes its key twice, so deletes may outrun the folds, and nothing slows them by the room that is left. Only a checkpoint lets a file go, and that needs room too.
 [Counting the lists that are still to be written](../decisions/shelves-in-a-node.md) made it rarer.
 
-**Test.** `TestDeletingSmallValuesFromAFullDiskFreesIt` with `DROVER_LAYOUT=shelves` passed once, failed once and was cut short once. It is not marked as an expected failure, so it can fail `.ci/slow`.
+**Test.** `TestDeletingSmallValuesFromAFullDiskFreesIt` with `DROVER_LAYOUT=shelves` is expected to fail. It has failed once, been cut short once, and passed twice, the second time with `-wedge.value 0`.

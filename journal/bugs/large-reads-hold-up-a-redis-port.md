@@ -15,4 +15,4 @@ and does not wait for that connection's dial. So a first burst, of up to 128 rea
 | Go by the connection's own guess, which begins at 256 KiB | Every new connection's first reads would take the dearer way, and the first burst still meets no dialed connection |
 | The leader declines to put a long value into a stream, and says how long it is | It is exact, but needs a new answer, and a way back if the other connection cannot be made |
 
-**Test.** The scenario `hogs-far` of `tools/check` fails. There is no expected failure for it in the gate.
+**Test.** `TestLargeReadsHoldUpNoOtherClientOfTheirPort`, with `-heavy-bugs`, showed it in two runs of three. With one client that increments, and 48 keys, it had not. The scenario `hogs-far` of `tools/check` fails too.

@@ -28,5 +28,7 @@ We first blamed the short rounds and their budget. The rows above clear the budg
 
 **Why it is not mended.** A wait in the benchmark would hide what a starved node does after a bulk load. The mend is to pace compactions by their CPU, which has to be measured on machines of 4 cores.
 
-**Test.** Only that run shows it. A smaller test was tried once, with 2 GB held in memory, on four cores of a busy machine, and was not kept.
+**[That pacing](../decisions/compactions-by-keys.md) was not enough.** With it, one run on seven cores of a loaded machine still ended at the first step, with 2,963 writes a second. It was not profiled.
+
+**Test.** `TestNodesOnOneCoreServeJustAfterABulkLoad`, with `-heavy-bugs`, is the beginning of that run. Its one trial, on a saturated machine, was stopped after seven minutes without a result. A smaller test was tried once, with 2 GB held in memory, on four cores of a busy machine, and was not kept.
 Its nodes served 29,600 requests a second just after the preload and 18,200 after a rest of 40 s, so it did not show the bug.

@@ -2,6 +2,7 @@ package faultinject
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -24,6 +25,8 @@ type Link struct {
 	// Lossy breaks a connection whose bytes are held up for long. Otherwise they
 	// arrive, however late, when the cut ends.
 	Lossy bool
+	// Delay is added each way. A connection keeps the one that it began with.
+	Delay time.Duration
 }
 
 // A Proxy decides one node's faults and relays its connections, across that node's restarts.
@@ -155,6 +158,11 @@ func (p *Proxy) relay(ctx context.Context, node net.Conn, addr string) {
 
 // pump copies one direction. The end of the stream is held up like its bytes.
 func (p *Proxy) pump(ctx context.Context, to io.Writer, from io.Reader, addr string, cut func(Link) (held, lossy bool)) {
+	if delay := p.link(addr).Delay; delay > 0 {
+		late := p.delayed(ctx, from, delay)
+		defer late.Close()
+		from = late
+	}
 	for buf := make([]byte, 16<<10); ; {
 		n, err := from.Read(buf)
 		if !p.await(ctx, addr, cut) || err != nil {
@@ -164,6 +172,34 @@ func (p *Proxy) pump(ctx context.Context, to io.Writer, from io.Reader, addr str
 			return
 		}
 	}
+}
+
+// delayed returns what from gives, that much later, and about as fast.
+func (p *Proxy) delayed(ctx context.Context, from io.Reader, delay time.Duration) io.ReadCloser {
+	type piece struct {
+		bytes []byte
+		due   time.Time
+	}
+	pieces := make(chan piece, 64)
+	late, in := io.Pipe()
+	p.tasks.Go(func() {
+		defer close(pieces)
+		for buf := make([]byte, 64<<10); ctx.Err() == nil; {
+			n, err := from.Read(buf)
+			if err != nil {
+				return
+			}
+			pieces <- piece{bytes.Clone(buf[:n]), time.Now().Add(delay)}
+		}
+	})
+	p.tasks.Go(func() {
+		defer in.Close()
+		for piece := range pieces {
+			time.Sleep(time.Until(piece.due))
+			_, _ = in.Write(piece.bytes) // It fails once the pump has ended, and the rest is dropped.
+		}
+	})
+	return late
 }
 
 // await reports whether the way cleared before the connection had to break.
