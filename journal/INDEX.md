@@ -246,6 +246,7 @@ Written by `go run ./tools/journal`.
 ## Closed bugs
 - [A blocked pop ran for a client whose close was stuck behind its commands](bugs/a-close-behind-a-full-socket.md)
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
+- [A hot range stays on a node that is too weak for it](bugs/a-hot-range-stays-on-a-weak-node.md)
 - [A key that a frozen leader logs as it wakes can expire early, if all machines then lose power](bugs/a-key-logged-on-waking-can-expire-early.md)
 - [A long read of a collection that lay in two ranges never succeeded](bugs/a-long-read-across-ranges-never-ends.md)
 - [One MULTI of EXPIREs takes all nodes to twice their memory, and again at each start](bugs/a-multi-of-expires-keeps-a-cluster-down.md)

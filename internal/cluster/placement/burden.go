@@ -67,7 +67,7 @@ func (ri *rangeInfo) burdens() bool {
 // passBurden gives the burden of a node that is too weak for it to the least busy voter that may do better. A range may be too
 // hot for all of them. It then ends on the one that has served most of it, and does not go round.
 func (n *node) passBurden(p *Planner) {
-	weak := n.weight() < min(n.burden.part, 1) || n.burden.part > 0 && n.Strained && n.leaderSurplus() < trigger*n.plainShare
+	weak := n.weight() < min(n.burden.part, 1) || n.burden.part > 0 && (n.Strained || n.Outrun) && n.leaderSurplus() < trigger*n.plainShare
 	p.trackSince(&n.burden.weakSince, weak && !p.overloaded)
 	if n.burden.weakSince == 0 || p.now.Sub(n.burden.weakSince) < leaderSwapDelay {
 		return

@@ -107,12 +107,20 @@ func TestLeadersEvenOutAcrossAGrowthAndNoSoonerIsItCalledEven(t *testing.T) {
 }
 
 func TestARangeThatIsTooHotForAllEndsOnTheStrongest(t *testing.T) {
+	endsOnTheStrongest(t, func(n *Node, leads bool) { n.Strained = leads })
+}
+
+func TestAHotRangeLeavesANodeThatItOutrunsOnOneLoop(t *testing.T) {
+	endsOnTheStrongest(t, func(n *Node, leads bool) { n.Outrun = leads })
+}
+
+func endsOnTheStrongest(t *testing.T, show func(n *Node, leads bool)) {
 	for strongest := range ranges.Copies {
 		m, hot := grownWithAHotRange(t, 6, 10)
 		best, term := hot.Desc.Replicas[strongest].Node, hot.Term
 		for range 300 {
 			for _, n := range m.nodes {
-				m.set(n.ID, func(n *Node) { n.Strained = n.ID == hot.Leader })
+				m.set(n.ID, func(n *Node) { show(n, n.ID == hot.Leader) })
 			}
 			hot.WritesPerS = map[bool]float64{true: 20_000, false: 14_000}[hot.Leader == best]
 			m.report(hot)

@@ -294,6 +294,22 @@ func relieveNearTheLimit(t *testing.T, spell time.Duration) (falls int) {
 	return m.falls
 }
 
+func TestOnlyANodeWhoseWritesAreFarSlowerThanOthersIsOutrun(t *testing.T) {
+	for _, c := range []struct {
+		own, others time.Duration // In milliseconds.
+		outrun      bool
+	}{{160, 15, true}, {80, 2, false}, {160, 120, false}, {160, 0, false}} {
+		var w Weights
+		w.Review(clock.Time(time.Hour), []Node{
+			{ID: 1, MedianWrite: c.own * time.Millisecond, PeerView: ranges.PeerView{Busy: 0.55}},
+			{ID: 2, MedianWrite: c.others * time.Millisecond}, {ID: 3, MedianWrite: c.others * time.Millisecond},
+		})
+		if w.Outrun(1) != c.outrun || w.Outrun(2) || w.Strained(1) {
+			t.Errorf("%+v: outrun are %v and %v, and strained is %v", c, w.Outrun(1), w.Outrun(2), w.Strained(1))
+		}
+	}
+}
+
 func TestEmptyNewcomersDoNotRaiseTheBudget(t *testing.T) {
 	m := newMesh(slices.Concat(slices.Repeat([]float64{400}, 10), slices.Repeat([]float64{14}, 70))...)
 	clear(m.replicas[48:])
