@@ -192,9 +192,11 @@ Written by `go run ./tools/journal`.
 - [Loops on real machines](measurements/loops-on-real-machines.md)
 - [Release 0.3.0 on one machine](measurements/one-machine-0.3.0.md)
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
+- [The figures of 0.3.0](measurements/performance-of-0.3.0.md)
 - [An independent attack on the proofs of limits](measurements/proofs-of-limits.md)
 - [`quarter` with cheap reads](measurements/quarter-with-cheap-reads.md)
 - [`quarter` with fewer rules](measurements/quarter-with-fewer-rules.md)
+- [`quarter` with loops that go first](measurements/quarter-with-precedence.md)
 - [The main job on 20 cloud VMs of 4 cores](measurements/quarter.md)
 - [Faults on real machines](measurements/real-machines.md)
 - [A second look at the Redis port's cost, and at an idle node's](measurements/redis-and-idle.md)

@@ -63,3 +63,5 @@ Seed 25 of `TestTransactions` at `fcbafb2a` had no leader for 6.4 s among starve
 **Test.** The script `mute_node_overtakes_a_slower_voter`, which is expected to fail. The untraced seeds have none: a seed shows its failure only at its own commit.
 
 Seed 1000000005286 was [a late repair](changing-planners-repair-late.md), and no silence.
+
+**At `c984b416`,** a run of seeds from 91000000 was stopped after some 31,000. Five had failed by silence: 91000459, 91008682, 91015302, 91020721 and 91030818. The first three were also tried at `90f975f2`, and fail there at the same moment. None was traced.

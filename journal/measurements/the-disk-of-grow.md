@@ -58,3 +58,17 @@ Once the host is behind, even the load alone keeps it so for seconds. It was not
 | Until even, s | 95, 85, 84 | 31, 40, 31 | | 40 |
 
 The CPU is what it was before the beat, which loopback does not use. A few bad seconds set the p99. That of 248 ms came before any move, while reads took 3.3 ms, which fits a stall of the disk.
+
+## Beside 0.4.0, with collections, rights and margins
+The same comparison with `1aac4903`. No request failed, and no answer was wrong. The host withheld much time from the first run of 0.4.0 and the second of the other.
+
+| | 0.4.0 | `1aac4903` | Medians' ratio |
+|---|---|---|---|
+| Write p99 during, ms | 89, 43, 631 | 43, 165, 72 | 0.80, within the noise |
+| The median second's, ms | 44, 25, 23 | 11, 22, 12 | 0.50 |
+| Read p50 during, ms | 14.6, 9.4, 9.0 | 1.2, 1.8, 1.2 | 0.13 |
+| CPU for a request, µs | 62.5, 60.3, 58.7 | 34.0, 35.9, 36.1 | 0.60 |
+| Until even, s | 95, 81, 82 | 37, 50, 41 | |
+
+Before those features, on another such VM, a request took 34.8, 33.9 and 34.9 µs. So they cost it 3% or less, which two VMs cannot show exactly.
+A `chaos` of 30 minutes at `c984b416`, with seed 7101 and 3.8 million requests, kept every promise.
