@@ -257,6 +257,7 @@ Written by `go run ./tools/journal`.
 - [A script was refused for as long as others kept its key busy](bugs/a-script-starves-on-a-busy-key.md)
 - [The scrub of a tray did not end when its node stopped](bugs/a-scrub-of-a-tray-outlasts-its-node.md)
 - [A transaction whose commit took over 3 s could lose some of its writes](bugs/a-slow-commit-tears-a-transaction.md)
+- [A test of full shelves starves in the gate](bugs/a-test-of-full-shelves-starves-in-the-gate.md)
 - [A transaction's inner steps counted as writes](bugs/a-transactions-steps-count-as-writes.md)
 - [A client that left amid a `MULTI` kept its share of the node's memory for good](bugs/abandoned-multi-keeps-its-memory.md)
 - [A client that used each session once could take a node past its memory](bugs/abandoned-sessions-exhaust-memory.md)
