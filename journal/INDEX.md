@@ -152,6 +152,7 @@ Written by `go run ./tools/journal`.
 
 ## Measurements
 - [A quarter of `full`, with its data](measurements/a-quarter-of-full.md)
+- [A stall of the machine's disk fails the gate](measurements/a-stalled-disk-fails-the-gate.md)
 - [The other runs, once nodes work in rounds](measurements/after-rounds.md)
 - [What atomicity costs](measurements/atomicity.md)
 - [The baseline](measurements/baseline.md)
