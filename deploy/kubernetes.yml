@@ -68,7 +68,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: drover}
       containers:
         - name: drover
-          image: registry.example.com/drover:0.5.0
+          image: registry.example.com/drover:0.6.0
           args: [node]
           env:
             - name: POD

@@ -41,7 +41,7 @@ is upgraded to this one, taken back, upgraded again, and then the upgrade is fin
 
 A run that fails leaves its history, its logs and pictures in a directory.
 --recheck judges such a history again, and runs nothing.`,
-		Example: "  drover-lab chaos --for 10m\n  drover-lab chaos --seed 7 --faults pause,one-way\n  drover-lab chaos --upgrade-from 0.4.0",
+		Example: "  drover-lab chaos --for 10m\n  drover-lab chaos --seed 7 --faults pause,one-way\n  drover-lab chaos --upgrade-from 0.5.0",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if cmd.ArgsLenAtDash() == 0 {
 				return nil

@@ -207,13 +207,9 @@ func falseRefusals(r *run) {
 	b.close()
 }
 
-// refusalsInAnUpgrade does the same to old nodes that read under leases, and then around the finish.
+// refusalsInAnUpgrade does the same to old nodes, and then around the finish.
 func refusalsInAnUpgrade(r *run) {
-	r.usualTokens = true // The nodes then share a boot ID, without which an old one would not trust its lease alone.
-	flags := r.nodeFlags
-	r.nodeFlags = append(slices.Clone(flags), "--reads", "lease")
 	r.foundOld(4)
-	r.nodeFlags = flags
 	r.grace.Store(int64(upgradeGrace))
 	r.startCommands()
 	r.startLoad()

@@ -32,9 +32,10 @@ const (
 	V0_3 Version = 3 * minor
 	V0_4 Version = 4 * minor
 	V0_5 Version = 5 * minor
+	V0_6 Version = 6 * minor
 
 	// Binary is the version of this program.
-	Binary = V0_5
+	Binary = V0_6
 )
 
 func (v Version) String() string {

@@ -13,7 +13,7 @@ import (
 
 func TestAWrongGrantChangesNothing(t *testing.T) {
 	r := Alone(1, Member{ID: FirstNode})
-	r.ClusterVersion = version.Previous
+	r.ClusterVersion = version.V0_4
 	sound := api.Grant{Name: "shop", Write: []api.Key{"b \xff/", "a/", "a/"}}
 	if err := r.Grant(sound); api.CodeOf(err) != api.Refused || r.Grants != nil {
 		t.Fatalf("before the upgrade: %v", err)

@@ -161,7 +161,7 @@ func TestManyBlockedKeysArePolledWithinABudget(t *testing.T) {
 func TestCollectionsWaitForTheUpgrade(t *testing.T) {
 	var flagged atomic.Bool
 	c := open(t, func(d *frontend) {
-		d.fake.version = version.Previous
+		d.fake.version = version.V0_4
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			flagged.CompareAndSwap(false, req.Options.Has(wire.IfString))
 			return nil

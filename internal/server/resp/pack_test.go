@@ -54,7 +54,7 @@ func TestPipelinedProgramsOnOneKeyShareACommit(t *testing.T) {
 func TestNoPackIsSentBeforeTheUpgradeIsFinished(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		d, programs := countingPrograms(t, func() error { return nil })
-		d.fake.version = version.Previous
+		d.fake.version = version.V0_4
 		d.dial().script("EVAL return(1) 1 k => 1\nEVAL return(2) 1 k => 2")
 		if programs.Load() != 2 {
 			t.Errorf("there were %d programs", programs.Load())

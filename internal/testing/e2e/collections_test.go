@@ -12,10 +12,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/release"
 )
 
 // A port is a node's Redis port, to which nothing is sent twice unless it has not applied.
@@ -135,16 +137,16 @@ func TestCollectionsHideTheirPagesAndLeaveNone(t *testing.T) {
 	c.sound()
 }
 
-// Until the upgrade is finished, replicas of both versions must take heads and pages for plain bytes.
+// Until the upgrade is finished, replicas must take heads and pages for plain bytes.
 func TestABackupWithCollectionsIsRestoredDuringAnUpgrade(t *testing.T) {
 	needsCores(t, 2)
-	u, dir := startUpgrade(t, 3), "file://"+t.TempDir()
+	u, dir := startUpgradeFrom(t, localtest.BinaryAt(t, release.Of(version.V0_4)), localcluster.Options{}), "file://"+t.TempDir()
 	from := u.another(localcluster.Options{Nodes: 1, Dir: localtest.MemoryDir(t)})
 	from.port(from.Node(0)).push("list")
 	from.run("backup", "--to", dir)
 	from.Kill()
 
-	u.install(u.current, u.Node(0), u.Node(1))
+	u.installStopped()
 	u.run("restore", "--from", dir)
 	db := u.port(u.Node(0))
 	db.says("ERR 'llen': this command needs cluster version", "llen", "list")
@@ -153,7 +155,6 @@ func TestABackupWithCollectionsIsRestoredDuringAnUpgrade(t *testing.T) {
 	db.says("1", "incr", "n")
 	u.sound()
 
-	u.install(u.current, u.Node(2))
 	u.run("upgrade", "finish")
 	eventually(t, func() error { return db.LLen(testContext(t), "list").Err() })
 	db.says("WRONGTYPE", "incr", "list")

@@ -25,12 +25,12 @@ func TestARollingUpgradeFromTooFarBackIsRefused(t *testing.T) {
 	needsCores(t, 2)
 	t.Parallel()
 	first, early := localtest.BinaryAt(t, release.Of(version.V0_1)), localtest.BinaryAt(t, earlyBuild)
-	third := localtest.BinaryAt(t, release.Of(version.V0_3))
+	fourth := localtest.BinaryAt(t, release.Of(version.V0_4))
 	for name, test := range map[string]struct{ founder, old, advice string }{
-		"0.1.0":               {first, first, "beside version 0.1.0: first upgrade every node to 0.4.0"},
-		"an early 0.2.0":      {early, early, "beside version 0.2.0: first upgrade every node to 0.4.0"},
-		"0.3.0":               {third, third, "beside version 0.3.0: first upgrade every node to 0.4.0"},
-		"an unfinished 0.4.0": {third, localtest.OldBinary(t), "first run `drover upgrade finish` with 0.4.0"},
+		"0.1.0":               {first, first, "beside version 0.1.0: first upgrade every node to 0.5.0"},
+		"an early 0.2.0":      {early, early, "beside version 0.2.0: first upgrade every node to 0.5.0"},
+		"0.4.0":               {fourth, fourth, "beside version 0.4.0: first upgrade every node to 0.5.0"},
+		"an unfinished 0.5.0": {fourth, localtest.OldBinary(t), "first run `drover upgrade finish` with 0.5.0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			u := upgrade{start(t, localcluster.Options{Binary: test.founder}), test.old, localtest.Binary(t)}
@@ -76,7 +76,7 @@ func TestARollingUpgradeFromTooFarBackIsRefused(t *testing.T) {
 // The old program may still act on what it learned before the finish.
 func TestAnUpgradeCanFollowTheFinishOfTheLastAtOnce(t *testing.T) {
 	needsCores(t, 2)
-	founder := localtest.BinaryAt(t, release.Of(version.V0_3))
+	founder := localtest.BinaryAt(t, release.Of(version.V0_4))
 	u := upgrade{start(t, localcluster.Options{Binary: founder}), localtest.OldBinary(t), localtest.Binary(t)}
 	const counters = 12
 	for i := range counters {

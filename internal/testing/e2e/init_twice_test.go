@@ -89,7 +89,7 @@ func TestInitIsRefusedBesideAnOlderNode(t *testing.T) {
 	old, n := u.Node(0), u.Node(1)
 	n.Binary, u.Node(2).Binary = u.current, u.current
 	u.startEmpty(u.Nodes()...)
-	if out, err := n.Run(testContext(t), "init"); err == nil || !strings.Contains(err.Error(), old.Listen+" runs version 0.4.0, and could not join") {
+	if out, err := n.Run(testContext(t), "init"); err == nil || !strings.Contains(err.Error(), old.Listen+" runs version 0.5.0, and could not join") {
 		t.Errorf("init printed %q, and ended with %v", out, err)
 	}
 	if n.ID() != 0 || !old.Running() {

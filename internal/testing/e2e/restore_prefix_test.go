@@ -18,9 +18,11 @@ import (
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/backup/bucket/s3test"
 	"github.com/drover-kv/drover/internal/backup/job"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/release"
 )
 
 // moved returns the keys of d that begin with from, with into in its place.
@@ -315,30 +317,25 @@ func TestAPrefixIsRestoredBesideCollections(t *testing.T) {
 
 func TestPrefixesAndGrantsWaitForTheUpgrade(t *testing.T) {
 	needsCores(t, 2)
-	u := upgrade{old: localtest.OldBinary(t), current: localtest.Binary(t)}
-	u.cluster = start(t, localcluster.Options{TLS: true, Prepare: func(n *localcluster.Node) error {
-		n.Binary = u.old
-		return nil
-	}})
+	u := startUpgradeFrom(t, localtest.BinaryAt(t, release.Of(version.V0_4)), localcluster.Options{TLS: true})
 	u.run("certs", "client", "shop", "--role", "limited", "--ca", u.AuthorityDir())
 	url := "file://" + t.TempDir()
 	u.run("put", "stock/1", "saved")
 	u.run("backup", "--to", url)
 	restore, grant := []string{"restore", "--from", url, "--prefix", "stock/", "--into", "undo/"}, []string{"grant", "shop", "--write", "shop/"}
+	u.installStopped()
 	planner := u.ByID(u.status().Planner)
-	u.install(u.current, u.others(planner)[0])
 	for _, n := range []*localcluster.Node{planner, u.others(planner)[0]} {
 		refuses(t, "drover upgrade finish", append(restore, "--addr", n.Listen, "--certs", u.AdminCerts())...)
 		refuses(t, "`drover upgrade", append(grant, "--addr", n.Listen, "--certs", u.AdminCerts())...)
 		shop := redis.NewClient(&redis.Options{Addr: n.RESP, TLSConfig: secured{cluster: u.cluster}.as(t, "shop"), ReadTimeout: hangTimeout})
 		get, script := shop.Get(testContext(t), "stock/1"), shop.Eval(testContext(t), "return redis.call('get', 'stock/1')", nil)
 		shop.Close()
-		if get.Val() != "" || script.Val() != nil || n != planner && !strings.HasPrefix(fmt.Sprint(script.Err()), "NOPERM") {
+		if get.Val() != "" || script.Val() != nil || !strings.HasPrefix(fmt.Sprint(script.Err()), "NOPERM") {
 			t.Errorf("%v gives a limited certificate %v and %v", n, get, script)
 		}
 	}
 	u.run("restore", "--dismiss")
-	u.install(u.current, planner, u.others(planner)[1])
 	u.run("upgrade", "finish")
 	u.run(restore...)
 	u.run(grant...)

@@ -6,7 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/release"
 )
 
 func hasShelves(t *testing.T, n *localcluster.Node) bool {
@@ -23,21 +26,19 @@ func hasShelves(t *testing.T, n *localcluster.Node) bool {
 //gate:disk
 func TestShelvesWaitForTheUpgradeAndThenConvertUnderLoad(t *testing.T) {
 	needsCores(t, 4)
-	u := startUpgrade(t, 3)
-	l, first := u.load(), u.Node(0)
+	u := startUpgradeFrom(t, localtest.BinaryAt(t, release.Of(version.V0_4)), localcluster.Options{})
 	u.putRandom(2048, 16<<10)
 	for _, n := range u.Nodes() {
 		n.Env = append(n.Env, "DROVER_LAYOUT=shelves", "DROVER_CONVERT=true")
 	}
-	u.install(u.current, u.Nodes()...)
+	u.installStopped()
+	l, first := u.load(), u.Node(0)
 	l.advances()
 	for _, n := range u.Nodes() {
 		if hasShelves(t, n) {
-			t.Fatalf("%v is on shelves, and its cluster may still go back", n)
+			t.Fatalf("%v is on shelves, before the finish", n)
 		}
 	}
-	u.install(u.old, first)
-	u.install(u.current, first)
 	u.run("upgrade", "finish")
 
 	u.install(u.current, first, u.Node(1))

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +38,7 @@ var storedClusters = []storedCluster{
 	{"0.2.0", version.V0_2, true},
 	{"0.3.0", version.V0_3, true},
 	{"0.4.0", version.V0_4, true},
+	{"0.5.0", version.V0_5, true}, // Two of its nodes are on shelves.
 }
 
 const (
@@ -53,6 +56,8 @@ func (s storedCluster) path() string { return "testdata/cluster-" + s.name + ".z
 func (s storedCluster) expires() bool { return s.version >= version.V0_2 }
 
 func (s storedCluster) transacts() bool { return s.version >= version.V0_3 }
+
+func (s storedCluster) collects() bool { return s.version >= version.V0_5 }
 
 func (s storedCluster) unpack(t *testing.T) (dir string) {
 	archive, err := zip.OpenReader(s.path())
@@ -88,7 +93,12 @@ func (s storedCluster) mustBeIn(c cluster) {
 	if s.transacts() {
 		want["key05/together"], want["key45/together"] = "v", "v"
 	}
-	c.contents().mustEqual(c.t, want)
+	got := c.contents()
+	if s.collects() {
+		mustHaveStoredCollections(c)
+		maps.DeleteFunc(got, func(key, _ string) bool { return strings.HasPrefix(key, storedCollections) })
+	}
+	got.mustEqual(c.t, want)
 }
 
 func TestStoredClustersOpenWhole(t *testing.T) {
@@ -142,6 +152,9 @@ func TestStoreACluster(t *testing.T) {
 		if *storeFounder != "" {
 			n.Binary = *storeFounder
 		}
+		if s.collects() && n.Index%2 == 1 {
+			n.Flags = []string{"--layout", "shelves"}
+		}
 		return nil
 	}})}
 	c.run("set", "dead-after", "1h")
@@ -159,6 +172,9 @@ func TestStoreACluster(t *testing.T) {
 		}
 	}
 	write(0)
+	if s.collects() {
+		storeCollections(t, db, 0)
+	}
 	c.run("split", key(20))
 	if s.expires() {
 		check(t, db.Set(ctx, "key25/lasting", "v", storedTTL).Err())
@@ -185,6 +201,10 @@ func TestStoreACluster(t *testing.T) {
 	}
 	if s.transacts() {
 		check(t, db.MSet(ctx, "key05/together", "v", "key45/together", "v").Err())
+	}
+	if s.collects() {
+		storeCollections(t, db, 1)
+		check(t, db.Publish(ctx, "news", "v").Err())
 	}
 	if s.backup {
 		c.run("backup", "--to", "file://"+filepath.Join(dir, "backup"))

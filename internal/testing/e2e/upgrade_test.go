@@ -27,12 +27,26 @@ type upgrade struct {
 }
 
 func startUpgrade(t *testing.T, nodes int) upgrade {
-	u := upgrade{old: localtest.OldBinary(t), current: localtest.Binary(t)}
-	u.cluster = start(t, localcluster.Options{Nodes: nodes, Prepare: func(n *localcluster.Node) error {
-		n.Binary = u.old
+	return startUpgradeFrom(t, localtest.OldBinary(t), localcluster.Options{Nodes: nodes})
+}
+
+func startUpgradeFrom(t *testing.T, old string, opts localcluster.Options) upgrade {
+	opts.Prepare = func(n *localcluster.Node) error {
+		n.Binary = old
 		return nil
-	}})
-	return u
+	}
+	return upgrade{start(t, opts), old, localtest.Binary(t)}
+}
+
+// installStopped is the upgrade from a release that cannot run beside this build.
+func (u upgrade) installStopped() {
+	u.t.Helper()
+	for _, n := range u.Nodes() {
+		n.Kill()
+		n.Binary = u.current
+	}
+	u.startNodes(u.Nodes()...)
+	u.wait()
 }
 
 // install restarts the nodes with a program, one at a time.

@@ -44,6 +44,7 @@ func TestMessagesOfEarlierReleasesKeepTheirBytes(t *testing.T) {
 	mustKeepBytes(t, "testdata/messages-0.2.0.txt")
 	mustKeepBytes(t, "testdata/messages-0.3.0.txt")
 	mustKeepBytes(t, "testdata/messages-0.4.0.txt")
+	mustKeepBytes(t, "testdata/messages-0.5.0.txt")
 }
 
 func mustKeepBytes(t *testing.T, file string) {
