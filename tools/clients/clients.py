@@ -36,10 +36,16 @@ class Clients(unittest.TestCase):
         db.mset(dict.fromkeys(keys, "v"))
         self.assertEqual(list(db.scan_iter("python:scan:*")), keys)
 
-        # The node cannot tell this scan from one of phpredis.
-        with self.assertRaisesRegex(redis.RedisError, "invalid cursor"):
-            db.scan(12345, "python:scan:*")
-        self.assertEqual(db.get("python:a"), b"7")
+    def test_failed_scan(self):
+        # The node cannot tell such a scan from one of phpredis, and hiredis quotes only the first byte of what that must get.
+        for parser, error in ((redis.connection.PythonParser, "invalid cursor"), (redis.connection.HiredisParser, 'got "E"')):
+            db = redis.Redis(connection_pool=redis.ConnectionPool.from_url(URL, parser_class=parser))
+            db.set("python:after", "7")
+            with self.assertRaisesRegex(redis.RedisError, error):
+                db.scan(12345, "python:scan:*")
+            self.assertEqual(db.get("python:after"), b"7")
+            with self.assertRaisesRegex(redis.ResponseError, "invalid cursor"):
+                db.scan(12345, "python:scan:*", count=10)
 
     def test_django_cache(self):
         django.conf.settings.configure(CACHES={"default": {"BACKEND": "django_redis.cache.RedisCache", "LOCATION": URL}})

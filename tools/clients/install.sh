@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-packages=(redis-tools python3-redis python3-django-redis python3-flask-caching php-cli php-redis)
+packages=(redis-tools python3-redis python3-hiredis python3-django-redis python3-flask-caching php-cli php-redis)
 if [ "${1-}" = all ]; then packages+=(ruby-activesupport ruby-redis); fi
 if ! dpkg -s "${packages[@]}" >/dev/null 2>&1; then
   apt-get update -qq

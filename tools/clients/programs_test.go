@@ -42,7 +42,7 @@ func TestNode(t *testing.T) {
 func TestPython(t *testing.T) {
 	t.Parallel()
 	const python = "/usr/bin/python3" // The one that sees Debian's packages.
-	need(t, python, "-c", "import redis, django_redis, flask_caching")
+	need(t, python, "-c", "import redis, hiredis, django_redis, flask_caching")
 	t.Log(run(t, python, "clients.py", "-v"))
 }
 
