@@ -11,8 +11,8 @@ import (
 	"github.com/drover-kv/drover/tools/check/history"
 )
 
-// writesWaitForAPausedNode sends writes to a node that stands still, on old connections and new ones. After a long
-// pause none may apply, and after a short one none whose connection was closed.
+// writesWaitForAPausedNode sends writes to a node that stands still, on old connections and new ones. None may
+// apply whose connection was closed, and all others must.
 func writesWaitForAPausedNode(r *run) {
 	r.found(3)
 	r.startLoad()
@@ -20,7 +20,7 @@ func writesWaitForAPausedNode(r *run) {
 	for round, c := range []struct {
 		pause  time.Duration
 		closed bool
-	}{{1500, false}, {1500, true}, {4000, false}, {400, true}, {800, true}} {
+	}{{1500, false}, {1500, true}, {4000, false}, {4000, true}, {400, true}, {800, true}} {
 		n, name := r.nodes[round%3], fmt.Sprint("waited/", round)
 		used, err := n.dialRedis()
 		r.must("dial", err)
@@ -30,11 +30,12 @@ func writesWaitForAPausedNode(r *run) {
 		fresh, err := n.dialRedis()
 		r.must("dial", err)
 		conns := []*redisConn{used, fresh}
+		var ops []history.Op
 		for b := range buckets {
-			op := history.Op{Kind: history.Put, Key: keyIn(b, name), Value: "given up", Call: r.now(), Return: r.now(), Outcome: history.Refused}
+			op := history.Op{Kind: history.Put, Key: keyIn(b, name), Value: "waited", Call: r.now(), Return: r.now(), Outcome: history.Refused}
 			_, err := conns[b%2].Write(appendCommand(nil, "SET", op.Key, op.Value))
 			r.must("send", err)
-			r.record(op)
+			ops = append(ops, op)
 		}
 		if c.closed {
 			used.Close()
@@ -42,12 +43,13 @@ func writesWaitForAPausedNode(r *run) {
 		}
 		time.Sleep(c.pause * time.Millisecond)
 		wake()
-		for b := 0; b < buckets && !c.closed; b++ {
-			op := history.Op{Kind: history.Put}
-			if err := conns[b%2].readReply(&op); err != nil || op.Outcome != history.Refused {
-				r.fail("a write that waited out a pause of %d ms was not refused: %s %s %v", c.pause, op.Outcome, op.Err, err)
-				break
+		for b, op := range ops {
+			if !c.closed {
+				err := conns[b%2].readReply(&op)
+				op.Return = r.now()
+				r.expect(err == nil && op.Outcome == history.Done, "a write that waited out a pause of %d ms was not served: %s %s %v", c.pause, op.Outcome, op.Err, err)
 			}
+			r.record(op)
 		}
 		used.Close()
 		fresh.Close()

@@ -24,9 +24,6 @@ const (
 	// The socket is asked whether the client has left just before each run, and so often during one, and between two.
 	lookDuringRun, lookBetweenRuns = time.Millisecond, 100 * time.Millisecond
 
-	// A close travels behind its client's commands, and cannot arrive while those fill the socket. No socket is full with less than this.
-	maxUnreadBehindPop = 32 << 10
-
 	// claimBytes is about what the node keeps for each key of a blocked command, besides a copy of that.
 	claimBytes = 512
 )
@@ -58,7 +55,7 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		timeout = time.After(wait.Timeout - time.Since(began))
 	}
 	for c.awaitWaking(w, timeout) {
-		if _, unread := p.input(); unread >= maxUnreadBehindPop && wait.Takes() && !c.mustUnblock() {
+		if _, unread := p.input(); unread >= fullSocketBytes && wait.Takes() && !c.mustUnblock() {
 			c.dropKeysOf(cmd.atom.call)
 			return refusing(tryAgain + " so much is sent behind this command that the node cannot tell whether its client has left")
 		}

@@ -214,9 +214,9 @@ func TestABlockedCommandWithMuchBehindIt(t *testing.T) {
 			time.Sleep(time.Second)
 			c.sendRaw(encode("SET", "k", strings.Repeat("x", bytes)) + "RPOP q\r\n")
 		}
-		waitBefore(long, "BLPOP q 0", maxUnreadBehindPop)
-		waitBefore(short, "BLPOP r 0", maxUnreadBehindPop/2)
-		waitBefore(reader, "XREAD BLOCK 0 STREAMS s $", maxUnreadBehindPop)
+		waitBefore(long, "BLPOP q 0", fullSocketBytes)
+		waitBefore(short, "BLPOP r 0", fullSocketBytes/2)
+		waitBefore(reader, "XREAD BLOCK 0 STREAMS s $", fullSocketBytes)
 		pusher.script("RPUSH q job => 1")
 		long.expect("-TRYAGAIN", "OK", "-TRYAGAIN")
 		pusher.script("LPOP q => 'job'\nRPUSH r job => 1\nXADD s 1 f v => '1-0'")

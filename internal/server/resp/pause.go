@@ -9,14 +9,17 @@ import (
 )
 
 // While a node stands still, its kernel goes on taking connections and commands. Their clients give up, and write
-// the same keys through other nodes. So a write that has waited out a pause is refused if its client has
-// closed the connection, or if the pause has used up half of its time. Waiting behind other commands counts for nothing.
-// The kernel takes only so much, and the rest of a pipeline waits on the client's machine. So a long pause
-// also counts for all that follows its input without a break.
+// the same keys through other nodes. So a write that has waited out a pause is refused if its client has closed the connection.
+// A client that still waits is served, since it may hold a job that it has popped. See journal/bugs/pause-loses-a-job.md.
+// The kernel takes only so much, and the rest of a pipeline waits on the client's machine, with any close behind it. So after
+// a long pause that may have filled the socket, writes are refused until the reader has caught up and can tell.
 
 const (
 	// leastPause is the shortest that is noticed. A busy machine holds any process up for less.
 	leastPause = 250 * time.Millisecond
+
+	// A close travels behind its client's commands, and cannot arrive while those fill the socket. No socket is full with less than this.
+	fullSocketBytes = 32 << 10
 
 	// untilBreak stands for the end of input that is still coming.
 	untilBreak = math.MaxUint64
@@ -111,7 +114,7 @@ func (p *pipeline) waitedOut(pause time.Duration) {
 		pause = max(pause, earlier.pause) // Some of the input has waited out both.
 	}
 	arrived, _ := p.tcp.Input()
-	if pause >= p.server.budget/2 && arrived > p.parsed.Load() {
+	if pause >= p.server.budget/2 && arrived >= p.parsed.Load()+fullSocketBytes {
 		arrived = untilBreak
 	}
 	p.wait.Store(&wait{pause, arrived})
@@ -135,11 +138,11 @@ func (p *pipeline) atBreak() {
 	}
 }
 
-// outwaited reports whether a write must not begin, because its client may have given up during a pause.
+// outwaited reports whether a write must not begin, because its client has given up during a pause, or its close may be held up.
 func (p *pipeline) outwaited(c *command) bool {
 	p.server.pauses.catchUp()
 	w := p.wait.Load()
-	return w != nil && c.offset < w.arrived && (w.pause >= p.server.budget/2 || p.tcp.PeerClosed())
+	return w != nil && c.offset < w.arrived && (w.arrived == untilBreak || p.tcp.PeerClosed())
 }
 
 // readerOutwaited is outwaited for a command that the reader carries out before it submits the reply.

@@ -47,39 +47,53 @@ func afterAPause(t *testing.T, pause time.Duration, meanwhile func(*client)) (*f
 	return d, c
 }
 
-func TestAWriteThatHasWaitedOutALongPauseIsRefused(t *testing.T) {
-	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.send("SET a old", "GET a", "GET b", "DEL b") })
-	c.expect("-TRYAGAIN", "-TRYAGAIN", "nil", "-TRYAGAIN")
-	c.script("GET a => nil\nSET a new => OK")
+// A worker that has popped a job pushes it on, and does not send that again after an error.
+func TestNoPauseRefusesAClientThatStillWaits(t *testing.T) {
+	for _, pause := range []time.Duration{2 * leastPause, 2 * time.Second, time.Hour} {
+		_, c := afterAPause(t, pause, func(c *client) { c.send("SET a 1", "GET a", "RPUSH queue job", "DEL a") })
+		c.expect("OK", "'1'", "1", "1")
+	}
 }
 
-func TestAWriteThatEndsAfterALongPauseIsRefusedToo(t *testing.T) {
+func TestALongValueThatEndsAfterAPauseIsRefusedOnlyIfItsClientHasGone(t *testing.T) {
 	set := encode("SET", "a", strings.Repeat("v", wire.MaxValueBytes))
-	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(set[:100]) })
-	c.sendRaw(set[100:])
-	c.expect("-TRYAGAIN")
+	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(set[:fullSocketBytes]) })
+	c.sendRaw(set[fullSocketBytes:])
+	c.expect("OK")
+
+	set = set[:strings.Index(set, "$1048576")] + "$40000\r\n" + strings.Repeat("v", 40000) + "\r\n"
+	d, c := afterAPause(t, 2*time.Second, func(c *client) {
+		c.sendRaw(set)
+		c.Conn.(*net.TCPConn).CloseWrite()
+	})
+	c.expect("-TRYAGAIN", "closed")
+	d.dial().script("GET a => nil")
 }
 
 // The rest stands for what a full socket has held back on the client's machine.
 func TestWritesThatFollowWithoutABreakAfterALongPauseAreRefusedToo(t *testing.T) {
-	sets := encode("SET", "a", "old") + encode("SET", "b", "old") + encode("SET", "c", "old")
-	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(sets[:10]) })
-	c.sendRaw(sets[10 : len(sets)/2])
+	old := strings.Repeat("v", fullSocketBytes)
+	sets := encode("SET", "a", old) + encode("SET", "b", old) + encode("SET", "c", old)
+	d, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(sets[:fullSocketBytes]) })
+	c.sendRaw(sets[fullSocketBytes : len(sets)/2])
 	c.expect("-TRYAGAIN")
-	c.sendRaw(sets[len(sets)/2:])
-	c.expect("-TRYAGAIN", "-TRYAGAIN")
-	c.script("SET d new => OK\nGET b => nil\nGET c => nil")
+	c.sendRaw(sets[len(sets)/2 : len(sets)-10])
+	c.expect("-TRYAGAIN")
+	c.sendRaw(sets[len(sets)-10:])
+	c.Conn.(*net.TCPConn).CloseWrite()
+	c.expect("-TRYAGAIN")
+	d.dial().script("EXISTS a b c => 0")
 }
 
-func TestAShortPauseRefusesOnlyTheWritesOfAClientThatHasGone(t *testing.T) {
-	_, c := afterAPause(t, 2*leastPause, func(c *client) { c.send("SET a 1") })
-	c.expect("OK")
-	d, c := afterAPause(t, 2*leastPause, func(c *client) {
-		c.send("SET a 1")
-		c.Conn.(*net.TCPConn).CloseWrite() // The node cannot tell this from Close.
-	})
-	c.expect("-TRYAGAIN", "closed")
-	d.dial().script("GET a => nil")
+func TestAPauseRefusesTheWritesOfAClientThatHasGone(t *testing.T) {
+	for _, pause := range []time.Duration{2 * leastPause, 2 * time.Second} {
+		d, c := afterAPause(t, pause, func(c *client) {
+			c.send("SET a 1", "INCR b")
+			c.Conn.(*net.TCPConn).CloseWrite() // The node cannot tell this from Close.
+		})
+		c.expect("-TRYAGAIN", "-TRYAGAIN", "closed")
+		d.dial().script("EXISTS a b => 0")
+	}
 }
 
 func TestAPauseCostsAnIdleConnectionNothing(t *testing.T) {
@@ -123,14 +137,12 @@ func TestAConnectionThatOpensLateInAPauseHasMetAllOfIt(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux is asked about a connection's state")
 	}
-	for pause, closes := range map[time.Duration]bool{2 * leastPause: true, 2 * time.Second: false} {
+	for _, pause := range []time.Duration{2 * leastPause, 2 * time.Second} {
 		opened := make(chan struct{})
 		d := open(t, func(d *frontend) { d.port = latePort{d.port, opened} })
 		c := d.dial()
 		c.send("SET a old")
-		if closes {
-			c.Conn.(*net.TCPConn).CloseWrite()
-		}
+		c.Conn.(*net.TCPConn).CloseWrite()
 		time.Sleep(leastPause / 2)
 		d.wakeFrom(pause)
 		close(opened)
@@ -140,9 +152,12 @@ func TestAConnectionThatOpensLateInAPauseHasMetAllOfIt(t *testing.T) {
 
 func TestNoScriptIsFlushedOrLoadedAfterALongPause(t *testing.T) {
 	const source = "return 'loaded too late'"
-	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(encode("SCRIPT", "FLUSH") + encode("SCRIPT", "LOAD", source)) })
+	d, c := afterAPause(t, 2*time.Second, func(c *client) {
+		c.sendRaw(encode("SCRIPT", "FLUSH") + encode("SCRIPT", "LOAD", source))
+		c.Conn.(*net.TCPConn).CloseWrite()
+	})
 	c.expect("-TRYAGAIN", "-TRYAGAIN")
-	c.script("EVALSHA " + script.Name(source) + " 0 => -NOSCRIPT\n" + loading(source) + "\nSCRIPT FLUSH => OK")
+	d.dial().script("EVALSHA " + script.Name(source) + " 0 => -NOSCRIPT\n" + loading(source) + "\nSCRIPT FLUSH => OK")
 }
 
 func TestAFlushOfScriptsEndsAtALongPause(t *testing.T) {
@@ -150,22 +165,22 @@ func TestAFlushOfScriptsEndsAtALongPause(t *testing.T) {
 		t.Skip("only Linux is asked about a connection's state")
 	}
 	const source = "return 77"
-	c := open(t, func(d *frontend) {
+	closed := make(chan struct{})
+	d := open(t, func(d *frontend) {
 		d.fake.data[string(putOf([]byte(source)).Key)] = []byte(source)
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			if req.Options.Has(wire.KeysOnly) {
+				<-closed
 				d.wakeFrom(2 * time.Second)
 			}
 			return nil
 		}
-	}).dial()
-	c.script("SCRIPT FLUSH => -TRYAGAIN")
-	c.script("EVALSHA " + script.Name(source) + " 0 => 77")
-}
-
-// What a slow link has held back has the same bytes as a new command. So a pause counts for all that had reached the node, and for no more.
-func TestAPauseRefusesOnlyWhatHadReachedTheNode(t *testing.T) {
-	_, c := afterAPause(t, 2*time.Second, func(c *client) { c.sendRaw(encode("SET", "a", strings.Repeat("v", 32<<10))) })
+	})
+	c := d.dial()
+	c.send("SCRIPT FLUSH")
+	c.Conn.(*net.TCPConn).CloseWrite()
+	time.Sleep(moment)
+	close(closed)
 	c.expect("-TRYAGAIN")
-	c.script("SET b late => OK\nGET a => nil\nGET b => 'late'")
+	d.dial().script("EVALSHA " + script.Name(source) + " 0 => 77")
 }

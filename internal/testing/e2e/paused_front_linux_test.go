@@ -40,13 +40,12 @@ func TestANodeThatWakesRunsNoRedisWriteWhoseClientHasGivenUp(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		conns["new, closed"], conns["new, open"] = dial(), dial()
 		for key, conn := range conns {
-			if pause < time.Second && strings.HasSuffix(key, "open") {
-				continue // Such a client is still waiting.
+			if strings.HasSuffix(key, "open") { // Such a client is still waiting, and is served.
+				fmt.Fprintf(conn, "SET %q waited\r\n", fmt.Sprint(key, pause))
+				continue
 			}
 			fmt.Fprintf(conn, "SET %q old\r\n", key)
-			if strings.HasSuffix(key, "closed") {
-				conn.Close()
-			}
+			conn.Close()
 		}
 		for key := range conns {
 			check(t, other.Put(testContext(t), []byte(key), []byte("new")))
@@ -58,6 +57,12 @@ func TestANodeThatWakesRunsNoRedisWriteWhoseClientHasGivenUp(t *testing.T) {
 		for key := range conns {
 			if got := strings.TrimSpace(c.run("get", key)); got != "new" {
 				t.Errorf("after a pause of %v, the key of the connection that was %s holds %q", pause, key, got)
+			}
+			if strings.HasSuffix(key, "open") {
+				if reply, err := bufio.NewReader(conns[key]).ReadString('\n'); reply != "+OK\r\n" {
+					t.Errorf("after a pause of %v, the connection that was %s gets %q: %v", pause, key, reply, err)
+				}
+				c.prints("waited", "get", fmt.Sprint(key, pause))
 			}
 		}
 		c.wait("--even")
