@@ -377,8 +377,8 @@ func TestInlineCommandsAreSplitAsRedisSplitsThem(t *testing.T) {
 func TestInfoHasWhatToolsRead(t *testing.T) {
 	c := open(t, func(d *frontend) { d.fake.estimate = 42 }).dial()
 	c.eventually("INFO", func(reply string) bool {
-		return !slices.ContainsFunc([]string{"db0:keys=42,", "used_memory:", "blocked_clients:0", "total_connections_received:1", "total_commands_processed:"},
-			func(field string) bool { return !strings.Contains(reply, field) }) && !strings.Contains(reply, "processed:0")
+		return !slices.ContainsFunc([]string{"db0:keys=42\r", "used_memory:", "blocked_clients:0", "total_connections_received:1", "total_commands_processed:"},
+			func(field string) bool { return !strings.Contains(reply, field) }) && !strings.Contains(reply, "processed:0") && !strings.Contains(reply, "expires")
 	})
 }
 

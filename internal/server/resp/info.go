@@ -80,8 +80,8 @@ func (c *conn) info(args [][]byte) *command {
 	}
 	if all || asked("Keyspace") {
 		if keys, known := s.lastEstimate(c.ctx); known {
-			// Tools need all three fields of a database. The last two are not counted.
-			sections = append(sections, []string{"Keyspace", fmt.Sprintf("db0:keys=%d,expires=0,avg_ttl=0", keys), fmt.Sprint("estimated_keys:", keys)})
+			// Redis's expires and avg_ttl are left out, since nothing counts them.
+			sections = append(sections, []string{"Keyspace", fmt.Sprint("db0:keys=", keys), fmt.Sprint("estimated_keys:", keys)})
 		}
 	}
 	var texts []string
