@@ -134,7 +134,8 @@ type Client struct{ router *router.Router }
 // Dial connects to a cluster, given the --listen address of one or more of its
 // nodes; it finds others by itself, at once and then every 3 seconds, even while
 // it is idle (more slowly while full nodes keep closing its connections). It waits a few
-// seconds for nodes that are still starting. ctx bounds only that wait.
+// seconds for nodes that are still starting. ctx bounds only that wait. It fails if it finds
+// that the addresses are of two clusters, as when a stale one has been given to another.
 func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) {
 	var o options
 	for _, opt := range opts {

@@ -301,9 +301,11 @@ Written by `go run ./tools/journal`.
 - [A Go client ignored a renewed certificate with a lower role](bugs/client-ignores-a-lower-role.md)
 - [The Go client kept a connection that was acknowledged but never answered](bugs/client-keeps-a-stuck-connection.md)
 - [An idle Go client lost the cluster with the nodes that it knew](bugs/client-knows-only-its-seed.md)
+- [A client with one stale address wrote to another cluster](bugs/client-picks-a-stranger.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bugs/clients-are-not-kept-apart.md)
 - [A wrong clock still moves deadlines while the other nodes cannot show that it is wrong](bugs/clocks-that-cannot-be-told-apart.md)
 - [At a change of leader, redis-rb counted each `INCR` twice](bugs/closed-clients-write-is-carried-on.md)
+- [A connection that its node had closed still popped jobs](bugs/closed-connection-pops-jobs.md)
 - [`wait` and `ranges --unavailable` ignored ranges that a restore had closed](bugs/closed-ranges-pass-for-available.md)
 - [A node closed a connection that watched many keys, and its `EXEC` then overwrote them](bugs/closing-a-watcher-loses-its-watch.md)
 - [A command waits for as long as a node is paused](bugs/command-waits-for-a-paused-node.md)
@@ -459,6 +461,7 @@ Written by `go run ./tools/journal`.
 - [`/api/heat` keeps other clients out](bugs/heat-keeps-clients-out.md)
 - [A held-up command applied again if its planner had gone and come back](bugs/held-up-call-outlasts-a-planner.md)
 - [A command that had returned was carried out again, and undid the next one](bugs/held-up-call-undoes-a-later-one.md)
+- [With hiredis, a failed `SCAN` has no reason, and the gate failed](bugs/hiredis-loses-a-scans-reason.md)
 - [A stranger's hoarded handshakes stop a node](bugs/hoarded-handshakes.md)
 - [The hot range goes to a weak node, and stays](bugs/hot-range-goes-to-a-weak-node.md)
 - [An idle Go client lost its cluster when its nodes were drained quickly](bugs/idle-client-is-lost-by-a-quick-drain.md)
@@ -466,6 +469,7 @@ Written by `go run ./tools/journal`.
 - [Idle Go clients beyond the nodes' limits evicted other connections without end](bugs/idle-clients-evict-each-other.md)
 - [An idle Redis connection kept its last command in memory](bugs/idle-connection-keeps-its-command.md)
 - [An idle range could keep a session for a whole retention after it was due](bugs/idle-range-keeps-a-session-twice-over.md)
+- [`INFO` said that no key has a time to live](bugs/info-says-no-key-expires.md)
 - [`init` forgot that a cluster had dialed](bugs/init-forgets-a-dial.md)
 - [A repeated `init` can found a second cluster](bugs/init-founds-a-second-cluster.md)
 - [An `init` that the first node never heard of allowed a second](bugs/init-is-unknown-to-the-first-node.md)
@@ -593,6 +597,7 @@ Written by `go run ./tools/journal`.
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
 - [A clock that had gained, and was right again, expired keys early at the next election](bugs/past-gain-comes-back-at-an-election.md)
 - [A pause of a node made valid passwords fail](bugs/pause-lapses-passwords.md)
+- [A pause of two seconds lost a confirmed Sidekiq job](bugs/pause-loses-a-job.md)
 - [A paused backup lengthens times to live](bugs/paused-backup-lengthens-times-to-live.md)
 - [A pause of the backup command lengthened times to live](bugs/paused-backup-lengthens-ttls.md)
 - [Keys expired late by as long as both followers had been paused](bugs/paused-followers-make-keys-late.md)

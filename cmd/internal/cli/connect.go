@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,9 @@ type Target struct {
 	addrs []string
 	certs string
 	TLS   *tls.Config // Set by Addresses.
+
+	mu    sync.Mutex
+	first transport.Member // The first that Dial has reached, once it has been compared with the list.
 }
 
 // TargetFlags adds the flags that say where the cluster is.
@@ -72,9 +76,32 @@ func (t *Target) Admin() (*api.Client, error) {
 	return api.NewClient(addrs, t.Dial), nil
 }
 
-// Dial opens a control connection to a node. Addresses must have been called.
+// Dial opens a control connection to a node. Addresses must have been called. All of a command's connections are to one cluster.
 func (t *Target) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return transport.DialControl(ctx, addr, t.TLS)
+	conn, member, err := transport.DialMember(ctx, addr, t.TLS)
+	if err != nil || member.Cluster == 0 {
+		return conn, err
+	}
+	if err := t.admit(ctx, member); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (t *Target) admit(ctx context.Context, member transport.Member) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.first.Cluster != 0 {
+		return t.first.Compare(member)
+	}
+	err := transport.Dialer(nil).CompareList(ctx, member, t.addrs, t.TLS)
+	if errors.Is(err, transport.ErrTwoClusters) {
+		return api.Errorf(api.Invalid, "%v", err) // So that no other address is tried.
+	} else if err == nil {
+		t.first = member
+	}
+	return err
 }
 
 // Client returns a client of the cluster's keys.
@@ -84,7 +111,9 @@ func (t *Target) Client(ctx context.Context) (*client.Client, error) {
 		return nil, err
 	}
 	c, err := client.Dial(ctx, addrs, client.WithTLS(t.TLS))
-	if err != nil {
+	if errors.Is(err, transport.ErrTwoClusters) {
+		return nil, err
+	} else if err != nil {
 		return nil, t.advise(unreachable(err))
 	}
 	return c, nil

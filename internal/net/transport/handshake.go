@@ -107,6 +107,12 @@ func DialControl(ctx context.Context, addr string, tlsConfig *tls.Config) (net.C
 	return Dialer(nil).DialControl(ctx, 0, addr, tlsConfig)
 }
 
+// DialMember is DialControl for a caller that must know whose node answers. One that has yet to join has no cluster.
+func DialMember(ctx context.Context, addr string, tlsConfig *tls.Config) (net.Conn, Member, error) {
+	conn, welcome, err := Dialer(nil).dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl}, "")
+	return conn, Member{Addr: addr, Cluster: welcome.Cluster}, err
+}
+
 // DialControl is the function of that name, through d. A node gives its ID in from, if it has one,
 // so that its connection does not count against the other end's limit for clients. The result may then be Multiplexed: see multiplexed.
 func (d Dialer) DialControl(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config) (net.Conn, error) {
