@@ -63,7 +63,7 @@ import (
 	"github.com/drover-kv/drover/internal/routing/router"
 )
 
-// The largest key and value. Both may hold any bytes.
+// The largest key and value. Both may hold any bytes, but for two random runs that Redis collections reserve.
 const (
 	MaxKeyBytes   = wire.MaxKeyBytes
 	MaxValueBytes = wire.MaxValueBytes
@@ -87,7 +87,8 @@ var (
 
 	// The remaining errors changed nothing, and a retry would get them again.
 
-	// ErrInvalid reports a key, value or time to live that is too large, or an option that an Op does not take.
+	// ErrInvalid reports a key, value or time to live that is too large, an option that an Op does not take,
+	// a Get or an Append of a Redis collection, or a write with the bytes that those reserve.
 	ErrInvalid = errors.New("invalid request")
 
 	// ErrDenied reports an operation that the client's certificate does not allow.

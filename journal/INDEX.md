@@ -47,6 +47,7 @@ Written by `go run ./tools/journal`.
 - [Back to a gate of 14 minutes](decisions/gate-of-14-minutes.md)
 - [A gate of 15 minutes](decisions/gate.md)
 - [Where the tail of a write comes from, and a gap between syncs](decisions/group-commit.md)
+- [One check guards the pages and heads of collections](decisions/guarding-collections.md)
 - [Feedback for small moves](decisions/haste.md)
 - [Health is what peers see](decisions/health.md)
 - [How much garbage a node keeps](decisions/heap.md)
@@ -352,6 +353,7 @@ Written by `go run ./tools/journal`.
 - [One dead node ended a slow restore](bugs/dead-node-ends-a-slow-restore.md)
 - [A dead node came back while its peers still could not reach it](bugs/dead-node-revives-unwell.md)
 - [A dead node that came back stayed dead while other nodes were down](bugs/dead-node-waits-for-the-down.md)
+- [A restore of a prefix failed for good on a dead page](bugs/dead-page-stops-a-prefix-restore.md)
 - [News of a dead range deleted its last copy during a recovery](bugs/dead-range-vouches-for-a-leftover.md)
 - [A full leader that heard too little kept its range, and refused every write](bugs/deaf-full-leader-keeps-its-range.md)
 - [A leader that was heard, but could not hear, kept its range silent](bugs/deaf-leader-holds-its-followers.md)
@@ -586,6 +588,7 @@ Written by `go run ./tools/journal`.
 - [A cluster of one node cannot move to another machine](bugs/one-node-cannot-move.md)
 - [A few of a dozen `FLUSHDB`s at once ended as `UNKNOWN`](bugs/one-of-many-deletions-ends-unknown.md)
 - [The only voter that could lead stepped down while another caught up](bugs/only-leader-steps-down-for-its-own-queue.md)
+- [Ordinary calls destroyed collections, and keys that looked like pages were deleted](bugs/ordinary-calls-destroy-collections.md)
 - [A directory votes although its copy has run on another machine](bugs/original-votes-after-its-copy-ran.md)
 - [A few seconds of failed reads make a salvage give up all of a node's data](bugs/outage-gives-up-all-data.md)
 - [A few seconds of failed reads retire sound stores](bugs/outage-retires-sound-stores.md)
@@ -606,6 +609,7 @@ Written by `go run ./tools/journal`.
 - [A node that was paused during a restore gave keys more time than they had left](bugs/paused-node-lengthens-restored-keys.md)
 - [A node that woke from a pause ran Redis writes whose clients had given up](bugs/paused-node-runs-an-old-write.md)
 - [A voter that paused in every interval supported a dead leader for ever](bugs/pausing-voter-supports-a-dead-leader.md)
+- [A backup per key tore collections, and its check called it sound](bugs/per-key-backup-tears-collections.md)
 - [phpredis returns an empty array for an unknown `EXEC` within a pipeline](bugs/phpredis-hides-an-exec-amid-a-pipeline.md)
 - [phpredis took an unknown `EXEC` for a failed `WATCH`](bugs/phpredis-hides-an-unknown-exec.md)
 - [After `hScan`, `sScan` or `zScan`, phpredis returned the values of other keys](bugs/phpredis-hscan-shifts-replies.md)

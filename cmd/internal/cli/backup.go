@@ -40,7 +40,7 @@ its share, the backup starts again. It is paced like moves: see move-rate in "dr
 	// This gains a backup that outlasts restarts and holds no write: in six runs the slowest write took 16 to 42 ms, against 16 to 104.
 	// It is off because a restore may then have part of a transaction. Turn it on if nodes restart too often for a backup
 	// to end, or if no client uses transactions. See journal/decisions/backup-of-one-instant.md.
-	cmd.Flags().BoolVar(&perKey, "per-key", false, "read each key at a moment of its own: no restart starts the backup again, but a restore may tear transactions and Redis collections")
+	cmd.Flags().BoolVar(&perKey, "per-key", false, "read each key at a moment of its own: no restart starts the backup again, but a restore may tear transactions, and the backup fails if a large Redis collection changes")
 	return jobCommand(cmd, TargetFlags(cmd), "to", func(ctx context.Context, cfg job.Config) (any, string, error) {
 		m, err := job.Backup(ctx, cfg, perKey)
 		if err != nil {
@@ -188,7 +188,7 @@ func jobCommand(cmd *cobra.Command, t *Target, urlFlag string, run func(context.
 			return err
 		}
 		began, display := time.Now(), newProgressDisplay(asJSON)
-		summary, outcome, err := run(cmd.Context(), job.Config{URL: url, Status: status, Dial: t.Dial, Report: display.show})
+		summary, outcome, err := run(cmd.Context(), job.Config{URL: url, Status: status, Dial: t.Dial, Report: display.show, Warn: warn})
 		display.spinner.stop()
 		if err != nil {
 			return err
@@ -201,6 +201,8 @@ func jobCommand(cmd *cobra.Command, t *Target, urlFlag string, run func(context.
 	}
 	return cmd
 }
+
+func warn(text string) { fmt.Fprintln(os.Stderr, text) }
 
 // progressLineGap is the time between two lines of progress in a log.
 const progressLineGap = 2 * time.Second

@@ -19,6 +19,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/certs"
 	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -117,6 +118,21 @@ func (t *Target) Client(ctx context.Context) (*client.Client, error) {
 		return nil, t.advise(unreachable(err))
 	}
 	return c, nil
+}
+
+// router is Client for a command that makes requests which the public client cannot.
+func (t *Target) router(ctx context.Context) (*router.Router, error) {
+	addrs, err := t.Addresses()
+	if err != nil {
+		return nil, err
+	}
+	r := router.New(router.Config{Seeds: addrs, TLS: t.TLS})
+	if err := r.Connect(ctx); err != nil {
+		r.Close()
+		return nil, t.advise(unreachable(err))
+	}
+	r.Follow(ctx)
+	return r, nil
 }
 
 // adminCommand adds the flags of a Target to cmd, and has it call run with that cluster's API.

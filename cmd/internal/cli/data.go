@@ -12,7 +12,6 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/server/collection"
 )
 
 func init() {
@@ -56,8 +55,8 @@ func getCommand() *cobra.Command {
 		Args:    ArgCount(1),
 	}, func(ctx context.Context, c *client.Client, args []string) (bool, error) {
 		value, found, err := c.Get(ctx, []byte(args[0]))
-		if wire.IsHead(value) {
-			return true, fmt.Errorf("the key holds a Redis %s; read it through the Redis port", collection.TypeOf(value))
+		if wire.IsHead(value) { // From a node of 0.5.0.
+			return true, fmt.Errorf("the key holds a Redis %s; read it through the Redis port", wire.TypeOf(value))
 		} else if found {
 			_, err = stdout.Write(append(value, '\n'))
 		}

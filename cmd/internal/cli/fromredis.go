@@ -19,7 +19,7 @@ func copyFromRedis(ctx context.Context, t *Target, url string, asJSON bool, c fr
 		return fmt.Errorf("--from: %w", err)
 	}
 	defer c.From.Close()
-	c.To, err = t.Client(ctx)
+	c.To, err = t.router(ctx)
 	if err != nil {
 		return err
 	}

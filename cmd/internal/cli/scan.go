@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"slices"
 
@@ -17,7 +16,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/server/collection"
 )
 
 func scanCommand() *cobra.Command {
@@ -63,42 +61,28 @@ type scanner struct {
 }
 
 // print prints the pairs of span. If it fails, it returns the part of span that it did not reach.
-func (s *scanner) print(ctx context.Context, span ranges.Span) (rest ranges.Span, err error) {
-	for metPage := true; metPage && err == nil; {
-		span, metPage, err = s.printUpToPage(ctx, span)
-	}
-	return span, err
-}
-
-// printUpToPage stops at the first page of a collection, and then returns what lies beyond them all.
-func (s *scanner) printUpToPage(ctx context.Context, span ranges.Span) (rest ranges.Span, metPage bool, _ error) {
+func (s *scanner) print(ctx context.Context, span ranges.Span) (rest ranges.Span, _ error) {
 	scan := s.client.Scan
 	if s.reverse {
 		scan = s.client.ScanReverse
 	}
 	for pair, err := range scan(ctx, []byte(span.Start), []byte(span.End), s.limit-s.printed) {
 		if err != nil {
-			return span, false, err
+			return span, err
 		}
-		from, to, value := string(pair.Key), string(pair.Key)+"\x00", printable(string(pair.Value))
-		owner, id, isPage := wire.OwnerOf(pair.Key)
-		if isPage {
-			from, to = string(wire.PageKey(owner, id, 0)), max(to, string(wire.PageKey(owner, id, math.MaxUint64)))
-		} else if wire.IsHead(pair.Value) {
-			value = "(Redis " + collection.TypeOf(pair.Value) + ")"
+		value := printable(string(pair.Value))
+		if wire.IsHead(pair.Value) {
+			value = "(Redis " + wire.TypeOf(pair.Value) + ")"
 		}
 		if s.reverse {
-			span.End = from
+			span.End = string(pair.Key)
 		} else {
-			span.Start = to
-		}
-		if isPage {
-			return span, true, nil
+			span.Start = string(pair.Key) + "\x00"
 		}
 		fmt.Fprintf(s.out, "%s\t%s\n", printable(string(pair.Key)), value)
 		s.printed++
 	}
-	return span, false, nil
+	return span, nil
 }
 
 // printAvailable prints span range by range, and passes over those that refuse.

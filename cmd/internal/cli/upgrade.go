@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-kv/drover/internal/backup/job"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
@@ -35,15 +36,34 @@ run "drover upgrade finish".`,
 		return printUpgrade(stdout, u)
 	})
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.AddCommand(adminCommand(&cobra.Command{
-		Use:   "finish",
-		Short: "Raise the cluster's version to that of its nodes; no node can go back afterwards",
-		Args:  ArgCount(0),
-	}, finishUpgrade))
+	cmd.AddCommand(finishCommand())
 	return cmd
 }
 
-func finishUpgrade(ctx context.Context, c api.Cluster, _ []string) error {
+func finishCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "finish",
+		Short: "Raise the cluster's version to that of its nodes; no node can go back afterwards",
+		Long: `Raise the cluster's version to that of its nodes; no node can go back afterwards.
+
+The nodes then read all data, at the pace of a backup, and the command names the keys
+to which clients of earlier versions gave the bytes that collections reserve. That changes
+nothing. It may be interrupted, and the same command does it again.`,
+		Args: ArgCount(0),
+	}
+	t := TargetFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := t.Admin()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return t.advise(finishUpgrade(cmd.Context(), c, t))
+	}
+	return cmd
+}
+
+func finishUpgrade(ctx context.Context, c api.Cluster, t *Target) error {
 	before, err := Ask(ctx, c.Status)
 	if err != nil {
 		return err
@@ -61,7 +81,23 @@ func finishUpgrade(ctx context.Context, c api.Cluster, _ []string) error {
 	default:
 		fmt.Fprintf(stdout, "The cluster is now at version %v.\n", reached)
 	}
+	if reached >= version.Guards { // No client can add to them now.
+		nameStrays(ctx, job.Config{Status: before, Dial: t.Dial})
+	}
 	return nil
+}
+
+func nameStrays(ctx context.Context, cfg job.Config) {
+	display := newProgressDisplay(true)
+	cfg.Report = display.show
+	strays, err := job.FindStrays(ctx, cfg)
+	display.spinner.stop()
+	if strays.Count > 0 {
+		fmt.Fprintln(stdout, job.DescribeStrays("The cluster", strays))
+	}
+	if err != nil {
+		warn("The upgrade is finished, but not the search for data with reserved bytes, which the same command repeats: " + err.Error())
+	}
 }
 
 func printUpgrade(w io.Writer, u api.Upgrade) error {

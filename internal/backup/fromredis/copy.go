@@ -1,4 +1,4 @@
-// Package fromredis copies the keys of a running Redis, with their times to live, into a cluster. It is an ordinary client of both.
+// Package fromredis copies the keys of a running Redis, with their times to live, into a cluster. It is a client of both, and writes collections with wire.Raw.
 package fromredis
 
 import (
@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/backup/job"
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
 )
 
 // pagesInFlight are written while the next is read.
@@ -26,7 +26,7 @@ const pagesInFlight = 4
 // A Copy is one run. It overwrites no key.
 type Copy struct {
 	From *Source
-	To   *client.Client
+	To   *router.Router
 	// Add allows a cluster that has keys, and a source that is one shard of several. It is off so that a wrong --addr mixes no data.
 	Add bool
 	// SkipUnsupported leaves out what Drover cannot hold. It is off so that nothing is left behind unseen.
@@ -129,12 +129,22 @@ func (c Copy) mayBegin(ctx context.Context, shard bool) error {
 	} else if shard {
 		return fmt.Errorf("%s has only its own slots of a Redis Cluster; run this with --add for each primary", c.From.Name)
 	}
-	for pair, err := range c.To.Scan(ctx, nil, nil, 0) {
-		if err != nil || !wire.IsPage(pair.Key) { // A page that has a head comes behind that.
-			return cmp.Or(err, errors.New("the cluster is not empty; --add copies the keys that it lacks"))
+	for req := (wire.Request{Op: wire.Scan, Limit: 1}); ; {
+		page, err := c.To.Do(ctx, req)
+		if len(page.Pairs) > 0 {
+			return errors.New("the cluster is not empty; --add copies the keys that it lacks")
+		} else if err := failureOf(page, err); err != nil || len(page.Resume) == 0 {
+			return err
 		}
+		req.Key = page.Resume
 	}
-	return nil
+}
+
+func failureOf(resp wire.Response, err error) error {
+	if err == nil && resp.Code != wire.OK && resp.Code != wire.No {
+		return errors.New(resp.Detail)
+	}
+	return err
 }
 
 func (c Copy) load(ctx context.Context, total int64) (Result, error) {
@@ -170,7 +180,7 @@ func (c Copy) write(ctx context.Context, page []entry) (done Result, _ error) {
 		if err != nil || len(refused) == 0 {
 			return done, err
 		} else if time.Since(advanced) > wire.RetryWindow || !clock.Sleep(ctx, 50*time.Millisecond) {
-			return done, cmp.Or(ctx.Err(), client.ErrOverloaded)
+			return done, cmp.Or(ctx.Err(), router.ErrOverloaded)
 		}
 		page = refused
 	}
@@ -182,16 +192,16 @@ func (c Copy) offer(ctx context.Context, page []entry, done *Result) (refused []
 	var calls sync.WaitGroup
 	calls.Add(len(page))
 	for _, e := range page {
-		c.start(ctx, e, func(added bool, err error) {
+		c.start(ctx, e, func(resp wire.Response, err error) {
 			defer calls.Done()
 			mu.Lock()
 			defer mu.Unlock()
-			if errors.Is(err, client.ErrOverloaded) {
+			if errors.Is(err, router.ErrOverloaded) {
 				refused = append(refused, e)
 				return
 			}
-			failure = cmp.Or(failure, err)
-			if added {
+			failure = cmp.Or(failure, failureOf(resp, err))
+			if resp.Code == wire.OK {
 				done.Keys, done.Bytes = done.Keys+1, done.Bytes+int64(len(e.key))+e.size
 			} else {
 				done.Present++
@@ -203,25 +213,28 @@ func (c Copy) offer(ctx context.Context, page []entry, done *Result) (refused []
 }
 
 // start writes an entry unless its key exists.
-func (c Copy) start(ctx context.Context, e entry, done func(added bool, _ error)) {
-	key, value := []byte(e.key), e.value
-	if e.isCollection() {
-		value = e.stored[e.key]
-	}
-	op := client.PutIfAbsent(key, value)
+func (c Copy) start(ctx context.Context, e entry, done func(wire.Response, error)) {
+	put := wire.Request{Op: wire.PutIfAbsent, Key: []byte(e.key), Value: e.value}
 	if e.ttl != forever {
-		op = op.WithTTL(time.Duration(min(e.ttl, wire.MaxTTL.Milliseconds())) * time.Millisecond)
+		put.Options.TTL = time.Duration(min(e.ttl, wire.MaxTTL.Milliseconds())) * time.Millisecond
+	}
+	if e.isCollection() {
+		put.Value, put.Options.Flags = e.stored[e.key], wire.Raw
 	}
 	if len(e.stored) <= 1 {
-		c.To.Start(op, 0, func(r client.Result, err error) { done(r.OK, err) })
+		c.To.Start(put, wire.RetryWindow, done)
 		return
 	}
-	ops := []client.Op{op}
+	t := wire.Transaction{
+		Conditions: []wire.Condition{{Test: wire.Absent, Key: put.Key}},
+		Steps:      []wire.Step{{Op: wire.Put, Key: put.Key, Value: put.Value, Options: wire.Options{TTL: put.Options.TTL}}},
+	}
 	for page, content := range e.stored {
 		if page != e.key {
-			ops = append(ops, client.Put([]byte(page), content))
+			t.Steps = append(t.Steps, wire.Step{Op: wire.Put, Key: []byte(page), Value: content})
 		}
 	}
-	r, err := c.To.Commit(ctx, client.If(client.Absent(key)).Then(ops...))
-	done(r.OK, err)
+	commit := t.Request()
+	commit.Options.Flags = wire.Raw
+	done(c.To.Do(ctx, commit))
 }

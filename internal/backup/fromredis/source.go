@@ -206,7 +206,7 @@ func (e entry) objection() string {
 		return "with a key that is empty or over 4 KiB"
 	case e.size > wire.MaxValueBytes && !e.isCollection():
 		return "with a value of over 1 MiB"
-	case wire.IsHead(e.value) || wire.IsPage([]byte(e.key)):
+	case wire.HasHeadMark(e.value) || wire.IsPage([]byte(e.key)) || e.isCollection() && wire.CheckName([]byte(e.key)) != nil:
 		return "with bytes that are reserved for collections"
 	}
 	return ""

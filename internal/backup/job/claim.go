@@ -26,6 +26,7 @@ type restore struct {
 	manifest *archive.Manifest
 	record   worker.Restore  // What the system range is known to hold.
 	recovery ranges.Recovery // The cluster's latest, when the record was read.
+	found    worker.Survey   // Of a prefix.
 	ofPrefix bool            // It is the job of RestorePrefix, which has none of those steps.
 }
 

@@ -61,7 +61,7 @@ func RestorePrefix(ctx context.Context, cfg Config, p Prefix) (PrefixRestored, e
 	} else if err != nil {
 		return PrefixRestored{}, err
 	}
-	return PrefixRestored{Backup: m.Summary, Keys: j.loaded.Keys, Kept: j.loaded.Kept, Expired: j.loaded.Expired, Parts: len(m.Parts), Resumed: resumed}, nil
+	return PrefixRestored{Backup: m.Summary, Keys: j.loaded.Keys, Kept: j.loaded.Kept, Expired: j.loaded.Expired, Parts: len(m.Parts), Resumed: resumed}, restoredWith(tears(m, r.found))
 }
 
 // preparePrefix checks the cluster and the backup, and returns the record with which this run will load.
@@ -80,13 +80,15 @@ func (r *restore) preparePrefix(ctx context.Context, p Prefix) (mine worker.Rest
 		return mine, false, fmt.Errorf("the cluster has keys under %q, such as %.40q: restore --into another prefix, or give --add to restore only those that it lacks", p.Into, *found.Key)
 	case resumed && last.Recovery == r.recovery: // A recovery may have lost keys that were loaded.
 		last.Run = rand.Uint64()
-		return last, true, r.eachPart(ctx, Checking, worker.CheckPart, r.manifest, last, nil)
+		r.found, err = r.examine(ctx, r.manifest, last)
+		return last, true, err
 	}
 	mine = worker.Restore{
 		Backup: r.manifest.ID, Run: rand.Uint64(), Recovery: r.recovery,
 		Selection: &worker.Selection{Prefix: p.From, Into: p.Into, Copy: tree.Copy(rand.Uint64())},
 	}
-	if err := r.eachPart(ctx, Checking, worker.CheckPart, r.manifest, mine, nil); err != nil {
+	r.found, err = r.examine(ctx, r.manifest, mine)
+	if err != nil {
 		return mine, false, err
 	} else if r.checked.Keys == 0 {
 		return mine, false, fmt.Errorf("the backup has no key that begins with %q", p.From)

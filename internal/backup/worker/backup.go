@@ -34,9 +34,10 @@ type WriteRequest struct {
 
 // Written answers a WriteRequest. Each key of the request is in either the part's spans or the rest.
 type Written struct {
-	Part *archive.Part // Nil if the node could read nothing.
-	Rest []Rest
-	Took time.Duration `json:",omitempty"` // At least this has passed since the moment from which the part's times to live count.
+	Part   *archive.Part // Nil if the node could read nothing.
+	Rest   []Rest
+	Survey *Survey       `json:",omitempty"` // Of the part, from WritePart of version 0.6.0 or later.
+	Took   time.Duration `json:",omitempty"` // At least this has passed since the moment from which the part's times to live count.
 
 	// Dated is that moment, on the boot clock of Machine. Version 0.3.0 leaves both zero.
 	Dated   clock.Time    `json:",omitempty"`
@@ -58,7 +59,16 @@ type Rest struct {
 // a deposed leader can contribute nothing, and no snapshot of the data is kept open. If a range splits
 // or moves meanwhile, the pages that were read stay valid, and the caller is told who has the rest.
 func (w *Worker) writePart(ctx context.Context, req WriteRequest) (Written, error) {
-	return w.fillPart(ctx, req, clock.Now(), func(e *exporter, i int) (*Rest, error) { return e.export(ctx, req.Spans[i]) })
+	survey := new(Survey)
+	written, err := w.fillPart(ctx, req, clock.Now(), func(e *exporter, i int) (*Rest, error) {
+		e.survey = survey
+		return e.export(ctx, req.Spans[i])
+	})
+	if written.Part != nil {
+		survey.Close(written.Part.Spans)
+		written.Survey = survey
+	}
+	return written, err
 }
 
 // fillPart stores a part, to which export has added what it could of each span. Times to live count from dated.
@@ -131,6 +141,7 @@ func (w *Worker) store(ctx context.Context, url string, file archive.File, conte
 type exporter struct {
 	Config
 	out          *archive.PartWriter
+	survey       *Survey // Nil for one instant.
 	pacer        pacer
 	began, dated clock.Time
 }
@@ -234,6 +245,9 @@ func (e *exporter) add(page wire.Response, readBy clock.Time) error {
 			record.TTL = sinceDated + time.Duration(left)*time.Millisecond
 		}
 		e.out.Add(record)
+		if e.survey != nil {
+			e.survey.Add(record)
+		}
 		bytes += len(pair.Key) + len(pair.Value) + pairCost
 	}
 	if millisLeft.Close() != nil {

@@ -159,7 +159,9 @@ func (l *loader) send() (err error) {
 		if l.gated {
 			p.req.Options.Flags |= wire.ForRestore
 		}
-		l.db.SubmitUntil(p.request(), l.permit, p)
+		req := *p.request()
+		req.Options.Flags |= wire.Raw
+		l.db.SubmitUntil(&req, l.permit, p)
 	}
 	done.Wait()
 	failed := l.batch[:0]

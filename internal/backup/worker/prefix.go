@@ -42,10 +42,10 @@ func (s *Selection) recordKey() string {
 }
 
 // place returns the key that one of the backup gets, or nil if it is not selected. A page goes with its head.
-func (s *Selection) place(key []byte) (placed []byte, isPage bool) {
-	name, _, isPage := wire.OwnerOf(key)
-	if !isPage {
-		name = key
+func (s *Selection) place(r archive.Record) (placed []byte, isPage bool) {
+	key, name, isPage := r.Key, r.Key, wire.HoldsPage(r.Key, r.Value)
+	if isPage {
+		name, _, _ = wire.OwnerOf(key)
 	}
 	if !bytes.HasPrefix(name, []byte(s.Prefix)) || wire.IsMessage(key) {
 		return nil, false
@@ -56,13 +56,20 @@ func (s *Selection) place(key []byte) (placed []byte, isPage bool) {
 // survey adds a record to the result of a check.
 func (s *Selection) survey(r archive.Record, found *PartResult) error {
 	if s == nil {
+		found.Survey.Add(r)
 		return nil
 	}
-	key, isPage := s.place(r.Key)
+	key, isPage := s.place(r)
+	if key != nil {
+		found.Survey.Add(r)
+	}
 	if key == nil || isPage {
 		return nil
 	}
 	found.Keys++
+	if wire.CheckName(key) != nil && (wire.IsHead(r.Value) || wire.HoldsPage(key, r.Value) || !wire.IsPage(r.Key)) {
+		return api.Errorf(api.Invalid, "the key %.40q would get a form that is reserved for the pages of collections: give another --into", r.Key)
+	}
 	longest := wire.MaxKeyBytes
 	if wire.IsHead(r.Value) {
 		_, ticket := s.Copy.Head(key, r.Value)
@@ -79,8 +86,8 @@ func (s *Selection) putOf(r archive.Record) *put {
 	if s == nil {
 		return &put{req: wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value)}, ttl: r.TTL, hidden: true}
 	}
-	key, isPage := s.place(r.Key)
-	if key == nil || s.Heads && isPage {
+	key, isPage := s.place(r)
+	if key == nil || isPage && (s.Heads || len(key) > wire.MaxKeyBytes) { // A page that is too long is garbage, or the check would have refused its head.
 		return nil
 	} else if isPage {
 		return &put{req: wire.Request{Op: wire.PutIfAbsent, Key: s.Copy.Page(key), Value: bytes.Clone(r.Value)}, hidden: true}
@@ -121,13 +128,10 @@ func (w *Worker) checkPrefix(ctx context.Context, into api.Key) (v PrefixVacancy
 	req := wire.Request{Op: wire.Scan, Key: []byte(span.Start), End: []byte(span.End), Options: wire.Options{Flags: wire.KeysOnly}}
 	for {
 		page, err := settled(db.Do(ctx, req))
-		for _, pair := range page.Pairs {
-			if !wire.IsPage(pair.Key) {
-				v.Key = new(api.Key(pair.Key))
-				return v, err
-			}
+		if len(page.Pairs) > 0 {
+			v.Key = new(api.Key(page.Pairs[0].Key))
 		}
-		if err != nil || len(page.Resume) == 0 {
+		if err != nil || v.Key != nil || len(page.Resume) == 0 {
 			return v, err
 		}
 		req.Key = page.Resume

@@ -145,7 +145,7 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 		var page wire.Response
 		page, err = settled(db.Do(ctx, req))
 		if len(page.Pairs) > 0 && wire.IsMessage(page.Pairs[0].Key) { // Nobody can delete those, and they expire.
-			page.HidePages(false)
+			req.HidePages(&page)
 		}
 		if len(page.Pairs) > 0 {
 			v.Key = new(api.Key(page.Pairs[0].Key))
@@ -247,6 +247,8 @@ func (r PartRequest) AgedAt() clock.Time {
 type PartResult struct {
 	Expired int64 `json:",omitempty"` // Keys that LoadPart has left out, since their deadlines had passed.
 
+	Survey *Survey `json:",omitempty"` // From CheckPart of version 0.6.0 or later.
+
 	// The rest is only of a Selection. A collection counts as one key.
 	Keys  int64 `json:",omitempty"` // That CheckPart has found, or LoadPart has written.
 	Kept  int64 `json:",omitempty"` // That LoadPart has found in the cluster.
@@ -264,8 +266,17 @@ func (r *PartResult) Add(more PartResult) {
 // checkPart reads a whole part, and fails if anything is wrong with it.
 func (w *Worker) checkPart(ctx context.Context, req PartRequest) (found PartResult, err error) {
 	err = w.withPart(ctx, req, func(content []byte) error {
-		return req.Part.Read(content, func(r archive.Record) error { return req.Selection.survey(r, &found) })
+		found, err = Examine(req.Part, content, req.Selection)
+		return err
 	})
+	return found, err
+}
+
+// Examine is the work of CheckPart.
+func Examine(part archive.Part, content []byte, only *Selection) (PartResult, error) {
+	found := PartResult{Survey: new(Survey)}
+	err := part.Read(content, func(r archive.Record) error { return only.survey(r, &found) })
+	found.Survey.Close(part.Spans)
 	return found, err
 }
 

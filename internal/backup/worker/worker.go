@@ -44,6 +44,8 @@ const (
 	SwapRestore  rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
 	SetGate      rpc.Method[wire.Gate, rpc.None]     = "backup/set-gate"
 
+	FindStrays rpc.Method[archive.Span, Searched] = "backup/find-strays"
+
 	CheckPrefix rpc.Method[api.Key, PrefixVacancy]  = "backup/check-prefix"
 	SwapPrefix  rpc.Method[RestoreChange, rpc.None] = "backup/swap-prefix"
 
@@ -119,6 +121,7 @@ func New(cfg Config) *Worker {
 	handle(w, SetGate, w.setGate)
 	handle(w, CheckPrefix, w.checkPrefix)
 	handle(w, SwapPrefix, w.swapPrefix)
+	handle(w, FindStrays, w.findStrays)
 	handle(w, Hold, w.hold)
 	handle(w, EndHold, w.endHold)
 	handle(w, KeepShare, w.keepShare)

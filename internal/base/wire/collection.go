@@ -1,10 +1,9 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/binary"
-	"math"
-	"slices"
+
+	"github.com/drover-kv/drover/internal/base/codec"
 )
 
 // A Redis collection is a head, which is a value under the collection's own key, and pages, which are keys of their own:
@@ -12,19 +11,70 @@ import (
 //	KEY                    -> HeadMark kind ...
 //	KEY pageTag id(8) n(8) -> ...
 //
-// Both marks were drawn at random, so no data from before this format holds them. The tag begins with 0, so that pages sort
-// directly behind their head, under every prefix that it has. No value holds KEY. Package tree has the rest of the format.
+// The tag begins with 0, so that pages sort directly behind their head, under every prefix that it has. No value holds KEY.
+// Package tree has the rest of the format, and TestATreeIsToldFromAStray there checks that this file agrees with it.
+//
+// Both marks were drawn at random, but versions up to 0.5.0 let clients store them. A pair that has a mark, and is
+// not a whole head or page, is a stray. It stays its client's, who can read and delete it.
 const (
 	HeadMark = "\xf9\x08\x0d\x6d\x90\x6e\x37\x96\x64\x44\x8a\x3b\x54\x6b\xd7\x39"
 	pageTag  = "\x00\x7b\x80\xcc\x4b\x24\x7a\x3a\x7b\x7a\x1e\x83\x35\xd4\x68\x82\xdc"
 
 	// PageSuffixBytes is by how much the key of a page is longer than that of its head.
 	PageSuffixBytes = len(pageTag) + 8 + 8
+
+	// pageNumbers is above that of any page, since a tree counts them from 1.
+	pageNumbers = 1 << 56
+
+	// A stub is what a client may see of a head: the mark and the kind.
+	stubBytes = len(HeadMark) + 1
 )
 
-// IsHead reports whether a value claims to be a head.
-func IsHead(value []byte) bool {
+var typeNames = [...]string{1: "hash", 2: "set", 3: "zset", 4: "list", 5: "stream"}
+
+// TypeName returns what TYPE calls a kind of collection.
+func TypeName(kind int64) string {
+	if kind < 1 || kind >= int64(len(typeNames)) {
+		return "string"
+	}
+	return typeNames[kind]
+}
+
+// TypeOf returns what TYPE calls a value.
+func TypeOf(value []byte) string {
+	if !IsHead(value) {
+		return "string"
+	}
+	return TypeName(^HeadNumber(value))
+}
+
+// HasHeadMark reports whether a value begins as a head does.
+func HasHeadMark(value []byte) bool {
 	return len(value) >= len(HeadMark) && string(value[:len(HeadMark)]) == HeadMark
+}
+
+// IsHead reports whether a value is a head, or the stub of one.
+func IsHead(value []byte) bool {
+	if !HasHeadMark(value) || TypeName(^HeadNumber(value)) == "string" {
+		return false
+	}
+	r := codec.NewReader(value[stubBytes:])
+	_, _, _, note := r.Fixed(), codec.Uint[uint64](r), codec.Uint[uint64](r), r.Bytes()
+	return len(value) == stubBytes || endsInPage(r, len(note) > 0)
+}
+
+// endsInPage reports whether the rest of r is the entries of one page.
+func endsInPage(r *codec.Reader, mayBeEmpty bool) bool {
+	level, entries := codec.Uint[uint8](r), r.Count()
+	for i := 0; i < entries && r.Err() == nil; i++ {
+		r.Bytes()
+		if level == 0 {
+			r.Bytes()
+		} else {
+			_, _, _ = codec.Uint[uint64](r), codec.Uint[uint64](r), codec.Uint[uint64](r)
+		}
+	}
+	return r.Close() == nil && (entries > 0 || mayBeEmpty)
 }
 
 // HeadNumber returns the Number with which IfString refuses a head. It is the complement of its kind, and so negative.
@@ -47,6 +97,35 @@ func IsPage(key []byte) bool {
 	return n >= 0 && string(key[n:n+len(pageTag)]) == pageTag
 }
 
+func numberOf(page []byte) uint64 { return binary.BigEndian.Uint64(page[len(page)-8:]) }
+
+// MayHoldPage reports whether HoldsPage is true of a key with any value.
+func MayHoldPage(key []byte) bool {
+	return IsPage(key) && (numberOf(key) < pageNumbers || IsMessage(key))
+}
+
+// HoldsPage reports whether a pair is a page, a message, or the empty ticket that a restore keeps as page 0.
+func HoldsPage(key, value []byte) bool {
+	switch {
+	case !MayHoldPage(key):
+		return false
+	case IsMessage(key):
+		return true
+	case numberOf(key) == 0:
+		return len(value) == 0
+	}
+	r := codec.NewReader(value)
+	return codec.Uint[uint64](r) > 0 && endsInPage(r, false)
+}
+
+// IsStray reports whether a pair has a mark, and is no part of a collection.
+func IsStray(key, value []byte) bool {
+	if IsPage(key) {
+		return !HoldsPage(key, value)
+	}
+	return HasHeadMark(value) && !IsHead(value)
+}
+
 // OwnerOf returns the key and the ID of the collection that a page belongs to.
 func OwnerOf(key []byte) (owner []byte, id uint64, isPage bool) {
 	if !IsPage(key) {
@@ -63,23 +142,4 @@ func MessageKey(id, number uint64) []byte { return PageKey([]byte(pageTag), id, 
 func IsMessage(key []byte) bool {
 	owner, _, _ := OwnerOf(key)
 	return string(owner) == pageTag
-}
-
-// HidePages takes the pages out of the answer to a Scan. If that ends amid those of a collection, the scan resumes beyond them.
-func (p *Response) HidePages(reverse bool) {
-	if len(p.Pairs) > 0 && len(p.Resume) > 0 {
-		p.Resume = beyondPages(p.Pairs[len(p.Pairs)-1].Key, p.Resume, reverse)
-	}
-	p.Pairs = slices.DeleteFunc(p.Pairs, func(pair Pair) bool { return IsPage(pair.Key) })
-}
-
-func beyondPages(last, resume []byte, reverse bool) []byte {
-	owner, id, isPage := OwnerOf(last)
-	switch {
-	case !isPage:
-		return resume
-	case reverse:
-		return slices.MinFunc([][]byte{resume, PageKey(owner, id, 0)}, bytes.Compare)
-	}
-	return slices.MaxFunc([][]byte{resume, PageKey(owner, id, math.MaxUint64)}, bytes.Compare)
 }

@@ -99,8 +99,12 @@ const (
 	Sliced
 
 	// IfString has a write, or a Get within a transaction, answer No if the key holds the head of a collection, or if an Append
-	// would make it seem to. The Number is then HeadNumber, and nothing changes. It waits for version.Collections.
+	// would make it seem to. The Number is then HeadNumber, and nothing changes.
 	IfString
+
+	// Raw lets a request pass Request.Guard, and so see and write the pages and heads of collections. Only nodes and admins may set it.
+	// The port that reads it takes it off, and no node of 0.5.0 is sent it.
+	Raw
 
 	flagLimit
 )
@@ -118,6 +122,7 @@ func (o Options) LacksRoomFor(value []byte) bool {
 
 // check reports why o makes no sense with op, if it makes none.
 func (o Options) check(op Op) error {
+	o.Flags &^= Raw
 	var allowed Flags
 	takesTTL := false
 	switch op {

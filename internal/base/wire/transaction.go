@@ -252,19 +252,28 @@ func ReadTransaction(r *codec.Reader) Transaction {
 	}
 	t := Transaction{Lenient: r.Bool(), Tentative: r.Bool(), Conditions: make([]Condition, count())}
 	for i := range t.Conditions {
-		t.Conditions[i] = Condition{Place: codec.Uint[uint32](r), Test: codec.Uint[Test](r), Key: readBytes(r), Value: readBytes(r), Number: r.Int()}
+		t.Conditions[i] = readCondition(r)
 	}
 	t.Steps = make([]Step, count())
 	for i := range t.Steps {
-		t.Steps[i] = Step{
-			Place: codec.Uint[uint32](r), Op: codec.Uint[Op](r), Options: ReadOptions(r),
-			Key: readBytes(r), Value: readBytes(r), Expected: readBytes(r), Delta: r.Int(),
-		}
-		if s := &t.Steps[i]; s.Op&anchorBit != 0 {
-			s.Op, s.Anchor = s.Op&^anchorBit, ReadAnchor(r)
-		}
+		t.Steps[i] = readStep(r)
 	}
 	return t
+}
+
+func readCondition(r *codec.Reader) Condition {
+	return Condition{Place: codec.Uint[uint32](r), Test: codec.Uint[Test](r), Key: readBytes(r), Value: readBytes(r), Number: r.Int()}
+}
+
+func readStep(r *codec.Reader) Step {
+	s := Step{
+		Place: codec.Uint[uint32](r), Op: codec.Uint[Op](r), Options: ReadOptions(r),
+		Key: readBytes(r), Value: readBytes(r), Expected: readBytes(r), Delta: r.Int(),
+	}
+	if s.Op&anchorBit != 0 {
+		s.Op, s.Anchor = s.Op&^anchorBit, ReadAnchor(r)
+	}
+	return s
 }
 
 // ReadsTooMuch is the answer to a transaction that passes MaxOutcomeBytes.

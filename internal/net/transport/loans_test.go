@@ -68,7 +68,7 @@ func dialRaw(t *testing.T, lender *testNode) (near *stream, isLent func() bool) 
 	near.twin, far.twin = far, near
 	server := lender.server
 	server.start(far, server.quota.AdmitPeer(far), func(conn net.Conn, account *quota.Account) {
-		_ = serveClient(server.ctx, conn, account, server.services.Load())
+		_ = serveClient(server.ctx, conn, wire.Hello{}, account, server.services.Load())
 	})
 	isLent = func() bool {
 		far.mu.Lock()

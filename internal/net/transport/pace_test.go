@@ -62,7 +62,7 @@ func TestAWaitForATurnHoldsUpNeitherAnotherConnectionNorAStop(t *testing.T) {
 			near, far := net.Pipe()
 			account := accountFor(far)
 			context.AfterFunc(ctx, closer(far, account)) // As a Server does.
-			go func() { ended <- serveClient(ctx, far, account, services) }()
+			go func() { ended <- serveClient(ctx, far, wire.Hello{}, account, services) }()
 			go io.Copy(io.Discard, near)
 			req := wire.Request{Op: wire.Put, Range: 2, Key: []byte(key), ID: wire.WriteID{Session: wire.SessionID(1 + i), Seq: 1}, Deadline: clock.Never}
 			f := newFrames()

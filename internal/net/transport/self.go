@@ -19,7 +19,7 @@ func (p *Peers) DialSelf(context.Context) (*Conn, error) {
 	near, far := p.newStream(), p.newStream()
 	near.twin, far.twin = far, near
 	server.start(far, server.quota.AdmitPeer(far), func(conn net.Conn, account *quota.Account) {
-		_ = serveClient(server.ctx, conn, account, server.services.Load()) // The Conn reports that it has closed.
+		_ = serveClient(server.ctx, conn, wire.Hello{From: p.cfg.Self.Node, Versions: ownVersions}, account, server.services.Load()) // The Conn reports that it has closed.
 	})
 	return newConn(near, wire.Welcome{Cluster: p.cfg.Self.Cluster, Node: p.cfg.Self.Node, Clock: clock.Now()}), nil
 }

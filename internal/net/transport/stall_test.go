@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock/virtual"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/quota"
 )
 
@@ -17,7 +18,7 @@ func TestStalledAndIdleClientsAreDropped(t *testing.T) {
 	} {
 		virtual.Test(t, func(t *testing.T) {
 			ours, theirs := net.Pipe()
-			go serveClient(t.Context(), ours, accountFor(ours), &Services{Clients: echo, port: newPort(Room{})})
+			go serveClient(t.Context(), ours, wire.Hello{}, accountFor(ours), &Services{Clients: echo, port: newPort(Room{})})
 			began := time.Now()
 			io.WriteString(theirs, sent)
 			io.Copy(io.Discard, theirs)

@@ -19,8 +19,7 @@ const (
 )
 
 // DeleteRange deletes the keys from start up to but not including end, a page of a scan at a time, and returns how many it has deleted.
-// So it removes every key that exists throughout, but not at one instant. It leaves the pages of collections to their collector,
-// or it could take those of one that is newer than its pass over the head.
+// So it removes every key that exists throughout, but not at one instant.
 //
 // do makes a request, and returns an error unless the answer is OK or No. It is called concurrently. It must make no Commit once its caller
 // has given up. One that is already on its way then spares what the caller writes next, since it watches its keys.
@@ -34,7 +33,6 @@ func DeleteRange(start, end []byte, do func(wire.Request) (wire.Response, error)
 		if err != nil {
 			return deleted, err
 		}
-		page.HidePages(false)
 		overtaken := middle != nil && len(page.Pairs) > 0 && string(page.Pairs[0].Key) > string(middle)
 		middle = nil
 		if overtaken { // Others have deleted half of it, which counts as a success. Deletions that halved each other's pages would all crawl.

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/server/collection/tree"
 	"github.com/drover-kv/drover/internal/server/numeral"
 )
@@ -122,22 +121,6 @@ func counted(args [][]byte) [][]byte {
 		return args[1 : 1+n]
 	}
 	return nil
-}
-
-// TypeName returns what TYPE calls a kind.
-func TypeName(kind tree.Kind) string {
-	if kind < hashKind || kind > streamKind {
-		return "unknown"
-	}
-	return [...]string{hashKind: "hash", setKind: "set", sortedKind: "zset", listKind: "list", streamKind: "stream"}[kind]
-}
-
-// TypeOf returns what TYPE calls a value.
-func TypeOf(value []byte) string {
-	if !wire.IsHead(value) {
-		return "string"
-	}
-	return TypeName(tree.Kind(^wire.HeadNumber(value)))
 }
 
 // A call is one run of a command. Its methods do not return if that fails.

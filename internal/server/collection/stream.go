@@ -32,6 +32,9 @@ type stream struct {
 	c *call
 }
 
+// maxEntryWords is more than a command can have. Only an entry that a client of 0.5.0 has forged has more.
+const maxEntryWords = 1 << 15
+
 type entryID struct{ ms, seq uint64 }
 
 var highestID = entryID{math.MaxUint64, math.MaxUint64}
@@ -69,10 +72,10 @@ func (s stream) read(from, to int, backward bool, count int) (items Array) {
 	for key, value := range s.Range(from+first, from+last, backward) {
 		var fields Array
 		r := codec.NewReader(value)
-		for r.More() {
+		for r.More() && len(fields) < maxEntryWords {
 			fields = append(fields, r.Bytes())
 		}
-		s.c.need(r.Err() == nil, tree.ErrDamaged)
+		s.c.need(r.Close() == nil, tree.ErrDamaged)
 		s.c.Check(s.c.Store.Reserve(len(fields) * itemBytes))
 		items = append(items, Array{s.idOf(key).text(), fields})
 	}

@@ -35,6 +35,7 @@ func (h *storeHost) collectGarbage(ctx context.Context, programs *program.Runner
 	do := func(req wire.Request) (wire.Response, error) {
 		ctx, cancel := context.WithTimeout(ctx, garbageTimeout)
 		defer cancel()
+		req.Options.Flags |= wire.Raw
 		resp, err := h.betweenRanges.Do(ctx, req)
 		if err == nil && resp.Code != wire.OK && resp.Code != wire.No {
 			err = errors.New(resp.Detail)

@@ -21,6 +21,7 @@ func (h *storeHost) newRunner() *program.Runner {
 }
 
 func (n programNode) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+	req.Options.Flags |= wire.Raw
 	n.betweenRanges.Start(req, timeout, done)
 }
 

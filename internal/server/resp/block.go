@@ -267,7 +267,7 @@ func (b *blocked) poll(p *poller) {
 	p.polling = p.polling || begins
 	b.mu.Unlock()
 	if begins { // One that fails shows nothing, and the commands go on waiting.
-		b.server.Backend.StartFor(0, wire.Request{Op: wire.Get, Key: []byte(p.key)}, b.server.budget, func(r wire.Response, _ error) {
+		b.server.Backend.StartFor(0, rawGet([]byte(p.key)), b.server.budget, func(r wire.Response, _ error) {
 			b.polled(p, collection.Look(r.Value))
 		})
 	}

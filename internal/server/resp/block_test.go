@@ -159,13 +159,8 @@ func TestManyBlockedKeysArePolledWithinABudget(t *testing.T) {
 }
 
 func TestCollectionsWaitForTheUpgrade(t *testing.T) {
-	var flagged atomic.Bool
 	c := open(t, func(d *frontend) {
 		d.fake.version = version.V0_4
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			flagged.CompareAndSwap(false, req.Options.Has(wire.IfString))
-			return nil
-		}
 	}).dial()
 	for _, line := range []string{"HSET h f v", "LLEN l", "BLPOP l 0", "PUBLISH c m", "SUBSCRIBE c", "EVAL \"return(redis.call('sadd','s',1))\" 0", "EVAL \"return(redis.call('publish','c',1))\" 0"} {
 		c.send(line)
@@ -174,9 +169,6 @@ func TestCollectionsWaitForTheUpgrade(t *testing.T) {
 		}
 	}
 	c.script("INCR n => 1\nGETSET n 2 => '1'\nMULTI => OK\nTYPE n => QUEUED\nINCR n => QUEUED\nEXEC => [string 3]\nDBSIZE => 1")
-	if flagged.Load() {
-		t.Error("a request had a flag that the previous release does not know")
-	}
 }
 
 // A close travels behind all that its client has sent, and so cannot arrive while the socket is full. That takes real sockets.

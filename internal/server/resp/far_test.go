@@ -25,7 +25,7 @@ func (*farNode) SpanOf([]byte) ranges.Span { return ranges.Span{Start: "l", End:
 
 func (n *farNode) Start(req wire.Request, _ time.Duration, done func(wire.Response, error)) {
 	n.reads.Add(1)
-	time.AfterFunc(2*time.Millisecond, func() { done(n.apply(req), nil) })
+	time.AfterFunc(2*time.Millisecond, func() { done(n.applyRaw(req), nil) })
 }
 
 func TestALongPassOverPagesInAnotherRangeEndsInTime(t *testing.T) {

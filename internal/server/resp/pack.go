@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -58,7 +59,7 @@ func (c *conn) submitOrPack(cmd *command, followed bool) {
 
 func (c *conn) mayPack(cmd *command) bool {
 	return cmd.failed == "" && cmd.atom.call.verb != nil && isPackable(cmd.verb) && !cmd.atom.anyKey && len(cmd.atom.keys) > 0 &&
-		cmd.held < maxPackBytes/4 && c.toCache <= c.pipe.places && c.hasCollections()
+		cmd.held < maxPackBytes/4 && c.toCache <= c.pipe.places && c.server.Cluster.ClusterVersion() >= version.Collections
 }
 
 func (k *pack) takes(cmd *command) bool {

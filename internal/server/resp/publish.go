@@ -279,7 +279,7 @@ func (f *follower) readUpTo(end position) (whole bool, _ error) {
 		f.at = position{epoch: end.epoch}
 	}
 	for from := f.at.nextKey(); f.at.number < end.number && len(from) > 0; {
-		page, err := f.server.read(wire.Request{Op: wire.Scan, Key: from, End: end.nextKey()})
+		page, err := f.server.read(wire.Request{Op: wire.Scan, Key: from, End: end.nextKey(), Options: wire.Options{Flags: wire.Raw}})
 		if err != nil {
 			return true, err
 		}
@@ -306,7 +306,7 @@ func (s *server) read(req wire.Request) (wire.Response, error) {
 }
 
 func (s *server) get(key []byte) ([]byte, error) {
-	r, err := s.read(wire.Request{Op: wire.Get, Key: key})
+	r, err := s.read(rawGet(key))
 	return r.Value, err
 }
 

@@ -92,7 +92,6 @@ func (p *pipeline) startPage(c *command, from []byte) {
 	s := c.scan
 	p.server.Backend.StartFor(p.party(), s.pageFrom(from), c.timeLeft(), func(r wire.Response, err error) {
 		// Until the scan finishes, only its one outstanding request touches these.
-		r.HidePages(s.reverse)
 		page := encodePage(r.Pairs, c.resp3)
 		s.pages, s.read, s.items = append(s.pages, page), s.read+len(r.Pairs), s.items+2*len(r.Pairs)
 		p.mu.Lock()

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/net/certs"
+	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 	"github.com/drover-kv/drover/internal/testing/release"
@@ -61,17 +64,48 @@ func (p port) push(key string) {
 	p.says("1000", args...)
 }
 
+// router is dial for requests that the public client cannot make.
+func (c cluster) router() *router.Router {
+	c.t.Helper()
+	keys, err := certs.Open(c.AdminCerts(), nil)
+	check(c.t, err)
+	cfg := router.Config{TLS: keys.Dialing()}
+	for _, n := range c.Nodes() {
+		cfg.Seeds = append(cfg.Seeds, n.Listen)
+	}
+	db := router.New(cfg)
+	c.t.Cleanup(db.Close)
+	check(c.t, db.Connect(testContext(c.t)))
+	return db
+}
+
+// rawPairs returns all that the cluster stores, with heads and pages.
+func (c cluster) rawPairs() (pairs []wire.Pair, _ error) {
+	db := c.router()
+	defer db.Close()
+	for req := (wire.Request{Op: wire.Scan, Options: wire.Options{Flags: wire.Raw}}); ; {
+		page, err := db.Do(testContext(c.t), req)
+		pairs, req.Key = append(pairs, page.Pairs...), page.Resume
+		if err == nil && page.Code != wire.OK {
+			return nil, errors.New(page.Detail)
+		} else if err != nil || len(page.Resume) == 0 {
+			return pairs, err
+		}
+	}
+}
+
 // awaitPages waits until just these keys have pages.
 func (c cluster) awaitPages(want ...string) {
 	c.t.Helper()
-	db := c.dial(c.Nodes()...)
 	eventually(c.t, func() error {
+		pairs, err := c.rawPairs()
+		if err != nil {
+			return err
+		}
 		var owners []string
 		var last uint64
-		for pair, err := range db.Scan(testContext(c.t), nil, nil, 0) {
-			if err != nil {
-				return err
-			} else if owner, id, isPage := wire.OwnerOf(pair.Key); isPage && id != last {
+		for _, pair := range pairs {
+			if owner, id, _ := wire.OwnerOf(pair.Key); wire.HoldsPage(pair.Key, pair.Value) && !wire.IsMessage(pair.Key) && id != last {
 				owners, last = append(owners, string(owner)), id
 			}
 		}
@@ -137,7 +171,6 @@ func TestCollectionsHideTheirPagesAndLeaveNone(t *testing.T) {
 	c.sound()
 }
 
-// Until the upgrade is finished, replicas must take heads and pages for plain bytes.
 func TestABackupWithCollectionsIsRestoredDuringAnUpgrade(t *testing.T) {
 	needsCores(t, 2)
 	u, dir := startUpgradeFrom(t, localtest.BinaryAt(t, release.Of(version.V0_4)), localcluster.Options{}), "file://"+t.TempDir()
@@ -146,11 +179,12 @@ func TestABackupWithCollectionsIsRestoredDuringAnUpgrade(t *testing.T) {
 	from.run("backup", "--to", dir)
 	from.Kill()
 
+	u.refuses("needs cluster version 0.5.0", "restore", "--from", dir)
 	u.installStopped()
 	u.run("restore", "--from", dir)
 	db := u.port(u.Node(0))
 	db.says("ERR 'llen': this command needs cluster version", "llen", "list")
-	db.says("ERR value is not an integer", "incr", "list")
+	db.says("WRONGTYPE", "incr", "list")
 	db.says("WRONGTYPE", "get", "list")
 	db.says("1", "incr", "n")
 	u.sound()

@@ -170,7 +170,7 @@ func TestACopyFailsIfRedisGainsAKeyThatItCannotTake(t *testing.T) {
 	source, err := fromredis.Open("redis://:s3cret@" + db.Options().Addr)
 	check(t, err)
 	defer source.Close()
-	_, err = fromredis.Copy{From: source, To: c.dial(c.Nodes()...), Report: func(p job.Progress) {
+	_, err = fromredis.Copy{From: source, To: c.router(), Report: func(p job.Progress) {
 		if p.Stage == "copying" {
 			db.HSet(ctx, "cart", "a", "b")
 		}
@@ -211,7 +211,7 @@ func TestACopyFailsIfRedisEvictsKeys(t *testing.T) {
 	source, err := fromredis.Open("redis://" + db.Options().Addr)
 	check(t, err)
 	defer source.Close()
-	_, err = fromredis.Copy{From: source, To: c.dial(c.Nodes()...), Report: func(p job.Progress) {
+	_, err = fromredis.Copy{From: source, To: c.router(), Report: func(p job.Progress) {
 		if p.Stage == "copying" && p.Done == 0 {
 			check(t, db.ConfigSet(ctx, "maxmemory", "8mb").Err())
 		}

@@ -204,8 +204,10 @@ func TestAPausedNodeBringsNoKeyOfAPrefixBack(t *testing.T) {
 
 // storedPages counts the pages of collections under a prefix, dead or alive.
 func (c cluster) storedPages(prefix string) (n int) {
-	for key := range c.contents() {
-		if strings.HasPrefix(key, prefix) && wire.IsPage([]byte(key)) {
+	pairs, err := c.rawPairs()
+	check(c.t, err)
+	for _, pair := range pairs {
+		if strings.HasPrefix(string(pair.Key), prefix) && wire.IsPage(pair.Key) {
 			n++
 		}
 	}

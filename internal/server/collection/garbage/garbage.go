@@ -3,7 +3,7 @@
 // A collection's ID is drawn when it is made, and its pages are written together with its head. So a page whose head is
 // missing, or has another ID, is dead for good, unless a restore is loading them both. Hence the order for each batch:
 //
-//  1. See the pages, and watch the first.
+//  1. See the pages, and watch the first. It must hold a page: a stray is never deleted.
 //  2. Read that no restore is unfinished.
 //  3. Find the head missing, or of another ID.
 //  4. Delete the pages, if the first is untouched. A restore that has begun since step 2 has needed it gone.
@@ -22,7 +22,7 @@ const keysAtOnce = 500
 
 // A Collector does no I/O of its own.
 type Collector struct {
-	// Do makes a request, and returns an error unless the answer is OK or No.
+	// Do makes a request with wire.Raw, and returns an error unless the answer is OK or No.
 	Do func(wire.Request) (wire.Response, error)
 	// Restoring reports whether a restore is unfinished, as of some moment during the call.
 	Restoring func() (bool, error)
@@ -36,7 +36,8 @@ var ErrRestoring = errors.New("a restore is unfinished")
 // Walk deletes the garbage from start up to end, and returns how many pages that was. It passes a live collection with one seek.
 func (c Collector) Walk(start, end []byte) (deleted int, _ error) {
 	for len(end) == 0 || bytes.Compare(start, end) < 0 {
-		page, err := c.Do(wire.Request{Op: wire.Scan, Key: start, End: end, Limit: keysAtOnce, Options: wire.Options{Flags: wire.KeysOnly}})
+		scan := wire.Request{Op: wire.Scan, Key: start, End: end, Limit: keysAtOnce, Options: wire.Options{Flags: wire.KeysOnly}}
+		page, err := c.Do(scan)
 		if err != nil {
 			return deleted, err
 		}
@@ -52,7 +53,7 @@ func (c Collector) Walk(start, end []byte) (deleted int, _ error) {
 			pairs = pairs[n:]
 		}
 		if !lastWent {
-			page.HidePages(false)
+			scan.HidePages(&page)
 		}
 		if err := c.Pace(left); err != nil || len(page.Resume) == 0 {
 			return deleted, err
@@ -67,7 +68,7 @@ func runOf(pairs []wire.Pair) int {
 	owner, id, isPage := wire.OwnerOf(pairs[0].Key)
 	n := 1
 	for ; isPage && n < len(pairs); n++ {
-		if other, otherID, isPage := wire.OwnerOf(pairs[n].Key); !isPage || otherID != id || !bytes.Equal(other, owner) {
+		if other, otherID, _ := wire.OwnerOf(pairs[n].Key); !wire.MayHoldPage(pairs[n].Key) || otherID != id || !bytes.Equal(other, owner) {
 			break
 		}
 	}
@@ -77,13 +78,13 @@ func runOf(pairs []wire.Pair) int {
 // collect deletes such a run if it is garbage.
 func (c Collector) collect(pages []wire.Pair) (deleted bool, _ error) {
 	first := pages[0].Key
-	if !wire.IsPage(first) || wire.IsMessage(first) {
+	if !wire.MayHoldPage(first) || wire.IsMessage(first) {
 		return false, nil
 	} else if dead, err := c.isDead(first); err != nil || !dead { // Most live, and cost only this read.
 		return false, err
 	}
-	watch, err := c.Do(wire.Request{Op: wire.Get, Key: first, Options: wire.Options{Flags: wire.Watch | wire.KeysOnly}})
-	if err != nil || watch.Code == wire.No {
+	watch, err := c.Do(wire.Request{Op: wire.Get, Key: first, Options: wire.Options{Flags: wire.Watch}})
+	if err != nil || watch.Code == wire.No || !wire.HoldsPage(first, watch.Value) {
 		return false, err
 	}
 	if restoring, err := c.Restoring(); err != nil {

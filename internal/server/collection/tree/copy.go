@@ -21,7 +21,7 @@ func (c Copy) Page(key []byte) []byte {
 // counts as one of them, and which the tree never uses. A value that is no sound head stays as it is.
 func (c Copy) Head(name, value []byte) (head, spare []byte) {
 	h, root, err := cutHead(value)
-	if err != nil {
+	if err != nil || !wire.IsHead(value) {
 		return slices.Clone(value), nil
 	}
 	h.ID ^= ID(c)

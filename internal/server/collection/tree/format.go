@@ -55,7 +55,7 @@ func ParseHead(value []byte) (Head, error) {
 }
 
 func cutHead(value []byte) (Head, *codec.Reader, error) {
-	if !wire.IsHead(value) {
+	if !wire.HasHeadMark(value) {
 		return Head{}, nil, ErrNoTree
 	}
 	r := codec.NewReader(value[len(magic):])

@@ -379,3 +379,30 @@ func FuzzAnyBytesInAPageGiveAtWorstAnError(f *testing.F) {
 		}
 	})
 }
+
+func TestATreeIsToldFromAStray(t *testing.T) {
+	store, random := treetest.New(), rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		if err := RunWithPages(store, 64, func(f *Forest) {
+			tree := f.Open([]byte("k"), 4)
+			if from := random.IntN(tree.Len() + 1); random.IntN(20) == 0 {
+				tree.Remove(from, from+random.IntN(tree.Len()-from+1))
+			} else {
+				tree.Insert(from, make([]byte, random.IntN(100)))
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+		var sum Balance
+		for key, value := range store.Values {
+			_, _, more := Weigh([]byte(key), value)
+			sum += more
+			if wire.IsStray([]byte(key), value) || !wire.IsStray([]byte(key), append(slices.Clip(value), 0)) || key != "k" && more == 0 {
+				t.Fatalf("%q: %q", key, value)
+			}
+		}
+		if sum != 0 {
+			t.Fatal("a whole tree is out of balance")
+		}
+	}
+}
