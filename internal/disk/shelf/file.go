@@ -110,6 +110,14 @@ func (d *directory) create(kind fileKind) (_ *file, err error) {
 	return f, nil
 }
 
+// refused tells the store's owner of a read that the disk has refused. A stand-in's errors are its reader's, which
+// also fails when its caller gives up. They go back to that caller, and never stop the store.
+func (f *file) refused(err error) {
+	if f.via == nil {
+		f.dir.opts.OnTrouble(f.failed(ranges.Span{}, err))
+	}
+}
+
 func (f *file) name() string { return fmt.Sprintf("%06d.%s", f.number, suffixes[f.kind]) }
 
 func (f *file) path() string { return f.dir.opts.FS.PathJoin(f.dir.opts.Dir, f.name()) }

@@ -124,7 +124,7 @@ func (t twins) read(f *file, origin int64) ([]byte, error) {
 	}
 	content, err := t.readCopy(f, origin, true)
 	if !errors.Is(first, ErrDamaged) {
-		f.dir.opts.OnTrouble(f.failed(ranges.Span{}, first))
+		f.refused(first)
 		if err != nil {
 			return nil, first
 		}
