@@ -38,7 +38,9 @@ spec:
   replicas: 3
   serviceName: drover-nodes
   podManagementPolicy: Parallel # No node is ready without a majority.
-  updateStrategy: {type: OnDelete} # The controller would replace a pod while another is down. docs/containers.md has the loop for that.
+  updateStrategy:
+    type: OnDelete # The controller would replace a pod while another is down. docs/containers.md has the loop for that.
+    rollingUpdate: null # It removes the default that an older set was given, beside which OnDelete is refused.
   selector:
     matchLabels: {app.kubernetes.io/name: drover}
   template:

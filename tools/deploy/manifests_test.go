@@ -112,6 +112,9 @@ func TestTheObjectsOfKubernetesFitTogether(t *testing.T) {
 	if m.set.Spec.UpdateStrategy.Type != apps.OnDeleteStatefulSetStrategyType {
 		t.Error("a rollout replaces a pod while one with a lower number is down")
 	}
+	if !regexp.MustCompile(`(?m)^    rollingUpdate: null\b`).Match(must(os.ReadFile(root + "deploy/kubernetes.yml"))) {
+		t.Error("an apply keeps the rollingUpdate of a set from 0.4.0, and so is refused")
+	}
 	mounted := map[string]string{}
 	for _, mount := range pod.Spec.Containers[0].VolumeMounts {
 		mounted[mount.MountPath] = mount.Name
