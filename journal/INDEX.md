@@ -287,6 +287,7 @@ Written by `go run ./tools/journal`.
 - [A busy Redis client starved the others](bugs/busy-pipelines-starve-others.md)
 - [One busy range made thousands of quiet ones need snapshots](bugs/busy-range-costs-quiet-ones-their-log.md)
 - [A range whose log turned over during a copy was never repaired or drained](bugs/busy-range-is-never-copied.md)
+- [On shelves, an interrupted `verify` ended twelve nodes at once](bugs/cancelled-verify-ends-nodes.md)
 - [A healthy node exited because the kernel had cancelled a write of its log](bugs/cancelled-write-ends-a-node.md)
 - [A leader was deposed again and again while the voter that it needed caught up](bugs/catching-up-deposes-the-leader.md)
 - [`/readyz` did not name the full disk of a node that was catching up](bugs/catching-up-hides-a-full-disk.md)
@@ -490,6 +491,7 @@ Written by `go run ./tools/journal`.
 - [A key expired up to ten minutes late after a restart](bugs/keys-expire-late-after-a-restart.md)
 - [A key lost time if its next leader had lagged, or had crashed just after an election](bugs/keys-lose-time-that-was-measured.md)
 - [Keys that `recover` left unavailable were shown nowhere](bugs/keys-without-a-range-are-not-shown.md)
+- [Kubernetes refused the manifest of 0.5.0 over that of 0.4.0](bugs/kubernetes-refuses-the-manifest.md)
 - [A password that lapsed amid a pipeline made redis-py send all of it again](bugs/lapsed-password-makes-redis-py-resend.md)
 - [After a password's lapse, a connection with only large commands stayed refused](bugs/large-commands-stay-refused-after-a-lapse.md)
 - [A large `Commit` to nodes of 0.2.0 ended as `ErrUnknown`](bugs/large-commit-to-old-nodes-is-unknown.md)
@@ -823,6 +825,7 @@ Written by `go run ./tools/journal`.
 - [A bad sector in one payload costs the store if it cannot be written again](bugs/unwritable-payload-costs-the-store.md)
 - [Until an upgrade was finished, a load could remove a script that 0.3.0 had loaded](bugs/upgrade-forgets-a-script.md)
 - [Valid Lua gave other results than on Redis](bugs/valid-lua-gives-other-results.md)
+- [With a flag in the environment, `restore --check` wrote keys](bugs/variables-skip-the-checks-of-flags.md)
 - [`verify` said that all replicas agree, without having read the last keys](bugs/verify-misses-keys-that-split-off.md)
 - [`drover verify` or the scrub restarts two damaged nodes together, and sound ranges go down](bugs/verify-restarts-nodes-together.md)
 - [`verify` never ends if a node restarts while ranges keep splitting](bugs/verify-waits-for-splits.md)

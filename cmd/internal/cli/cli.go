@@ -63,6 +63,7 @@ func Complete(root *cobra.Command) *cobra.Command {
 		cmd.GroupID = cmp.Or(cmd.GroupID, groupOperate)
 		root.AddCommand(cmd)
 	}
+	settleBeforeArgs(root)
 	return root
 }
 

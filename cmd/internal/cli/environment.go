@@ -22,6 +22,16 @@ func settleFlags(cmd *cobra.Command, _ []string) (err error) {
 	return err
 }
 
+// settleBeforeArgs has that done before a command checks its arguments, which may depend on its flags.
+func settleBeforeArgs(cmd *cobra.Command) {
+	if cmd.Args != nil {
+		cmd.Args = cobra.MatchAll(settleFlags, cmd.Args)
+	}
+	for _, sub := range cmd.Commands() {
+		settleBeforeArgs(sub)
+	}
+}
+
 func fromEnvironment(f *pflag.Flag) error {
 	name := "DROVER_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
 	value, set := os.LookupEnv(name)
@@ -37,6 +47,7 @@ func fromEnvironment(f *pflag.Flag) error {
 	if err := f.Value.Set(value); err != nil {
 		return fmt.Errorf("%s=%s: %w", name, value, err)
 	}
+	f.Changed = f.Value.String() != f.DefValue // So it is checked against the other flags, unless it only restates its default.
 	return nil
 }
 
