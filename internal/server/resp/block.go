@@ -3,11 +3,14 @@ package resp
 import (
 	"bytes"
 	"container/list"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
@@ -54,7 +57,20 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 	if wait.Timeout > 0 {
 		timeout = time.After(wait.Timeout - time.Since(began))
 	}
-	for c.awaitWaking(w, timeout) {
+	for timeIsUp := false; !timeIsUp; {
+		timeIsUp = !c.awaitWaking(w, timeout)
+		err := c.server.blocked.failure(w)
+		if timeIsUp { // Nil says that nothing has come, and the latest poll may be seconds old.
+			var found bool
+			found, err = c.lookAt(wait)
+			if !found && err == nil {
+				break
+			}
+		}
+		if err != nil && !c.mustUnblock() {
+			c.dropKeysOf(cmd.atom.call)
+			return refusing(tryAgain + " " + router.Reason(err))
+		}
 		if _, unread := p.input(); unread >= fullSocketBytes && wait.Takes() && !c.mustUnblock() {
 			c.dropKeysOf(cmd.atom.call)
 			return refusing(tryAgain + " so much is sent behind this command that the node cannot tell whether its client has left")
@@ -65,6 +81,29 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		c.server.blocked.rest(w)
 	}
 	return replying(appendNilArray(nil, c.resp3))
+}
+
+// lookAt reports whether the command is worth running now. It only reads, so an idle worker costs no commit, and meets no UNKNOWN.
+func (c *conn) lookAt(wait *collection.Wait) (bool, error) {
+	c.pipe.pause()
+	defer c.pipe.resume()
+	var found atomic.Bool
+	reads, failed := errgroup.WithContext(context.Background())
+	reads.SetLimit(64)
+	for i, claim := range wait.Claims() {
+		if failed.Err() != nil || found.Load() {
+			break
+		}
+		reads.Go(func() error {
+			value, err := c.server.get(wait.Keys[i])
+			if claim.Tries(collection.Look(value)) {
+				found.Store(true)
+			}
+			return err
+		})
+	}
+	err := reads.Wait()
+	return found.Load(), err
 }
 
 // readKey has the reader wait for a value.
@@ -180,6 +219,7 @@ type poller struct {
 	claims list.List // Of *claim, the oldest first.
 	timer  *time.Timer
 	gap    time.Duration
+	failed time.Time // When the first poll failed of those since the last that did not.
 
 	polling, again bool // A poll is under way, and another is to follow at once.
 }
@@ -189,6 +229,7 @@ type waiter struct {
 	takes  bool
 	claims []*claim
 	woken  *poller // By which, until it has run.
+	err    error   // Of that one's polls, if it was for those.
 }
 
 type claim struct {
@@ -232,6 +273,13 @@ func (b *blocked) remove(w *waiter) {
 	}
 }
 
+// failure returns the error for which w has been woken, if any.
+func (b *blocked) failure(w *waiter) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return w.err
+}
+
 // rest follows a run that has found nothing. The waiter keeps its places.
 func (b *blocked) rest(w *waiter) {
 	b.mu.Lock()
@@ -266,17 +314,30 @@ func (b *blocked) poll(p *poller) {
 	begins := !p.polling && p.claims.Len() > 0
 	p.polling = p.polling || begins
 	b.mu.Unlock()
-	if begins { // One that fails shows nothing, and the commands go on waiting.
-		b.server.Backend.StartFor(0, rawGet([]byte(p.key)), b.server.budget, func(r wire.Response, _ error) {
-			b.polled(p, collection.Look(r.Value))
+	if begins {
+		b.server.Backend.StartFor(0, rawGet([]byte(p.key)), b.server.budget, func(r wire.Response, err error) {
+			b.polled(p, collection.Look(r.Value), err)
 		})
 	}
 }
 
-// polled wakes as many as there is something for, the oldest first.
-func (b *blocked) polled(p *poller, stock collection.Stock) {
+// polled wakes as many as there is something for, the oldest first. One failure may be of a poll that was
+// under way in a pause of the node. If they go on, all are woken to the error, and can turn to another node.
+func (b *blocked) polled(p *poller, stock collection.Stock, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if err == nil {
+		p.failed = time.Time{}
+	} else if p.failed.IsZero() {
+		p.failed = time.Now()
+	} else if time.Since(p.failed) >= b.server.budget/2 {
+		for place := p.claims.Front(); place != nil; place = place.Next() {
+			if w := place.Value.(*claim).waiter; w.woken == nil {
+				w.woken, w.err = p, err
+				w.wake <- struct{}{}
+			}
+		}
+	}
 	p.gap = min(2*p.gap, lastPollGap)
 	for place := p.claims.Front(); place != nil && stock != (collection.Stock{}); place = place.Next() {
 		c := place.Value.(*claim)

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/routing/router"
 )
 
 // twoNodes returns frontends with the same keys, so that one learns of the other's writes only by its polls.
@@ -227,5 +229,60 @@ func TestAPauseOfTheNodeFailsNoPopThatWasBlocked(t *testing.T) {
 		time.Sleep(time.Second)
 		d.dial().script("RPUSH q job => 1")
 		c.expect("['q' 'job']")
+	})
+}
+
+// Nil says that nothing has come. With so many keys to poll, the node has not looked for seconds.
+func TestABlockedCommandLooksOnceMoreBeforeItAnswersNil(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, other := twoNodes(t)
+		idle := []string{"BLPOP"}
+		for i := range 10_000 {
+			idle = append(idle, fmt.Sprint("idle", i))
+		}
+		d.dial().sendRaw(encode(append(idle, "0")...))
+		time.Sleep(time.Second)
+		popper, reader := d.dial(), d.dial()
+		popper.send("BLPOP none q 0.5")
+		reader.send("XREAD BLOCK 500 STREAMS s $")
+		time.Sleep(400 * time.Millisecond)
+		other.dial().script("RPUSH q job => 1\nXADD s 1 f v => '1-0'")
+		popper.expect("['q' 'job']")
+		reader.expect("[['s' [['1-0' ['f' 'v']]]]]")
+	})
+}
+
+func TestABlockedCommandFailsIfItsKeyCannotBeRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var down atomic.Bool
+		d := open(t, func(d *frontend) {
+			d.fake.before = func(_ wire.Request, timeout time.Duration) error {
+				if !down.Load() {
+					return nil
+				}
+				time.Sleep(timeout)
+				return router.ErrNotApplied
+			}
+		})
+		brief, patient := d.dial(), d.dial()
+		brief.send("BLPOP q 2")
+		patient.send("BLPOP q 0")
+		time.Sleep(time.Second)
+		down.Store(true)
+		time.Sleep(d.budget / 2) // One poll fails, as after a pause of the node.
+		down.Store(false)
+		brief.expect("-TRYAGAIN")
+		time.Sleep(2 * d.budget)
+		d.dial().script("RPUSH q job => 1")
+		patient.expect("['q' 'job']")
+
+		patient.send("BLPOP q 0")
+		time.Sleep(time.Second)
+		down.Store(true)
+		began := time.Now()
+		patient.expect("-TRYAGAIN")
+		if took := time.Since(began); took > 2*d.budget+time.Second {
+			t.Errorf("the error took %v", took)
+		}
 	})
 }
