@@ -252,6 +252,7 @@ Written by `go run ./tools/journal`.
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
 - [A hot range stays on a node that is too weak for it](bugs/a-hot-range-stays-on-a-weak-node.md)
 - [A key that a frozen leader logs as it wakes can expire early, if all machines then lose power](bugs/a-key-logged-on-waking-can-expire-early.md)
+- [A limit of Drover's own failed one command of a transaction, and the rest committed](bugs/a-limit-tears-a-transaction.md)
 - [A long read of a collection that lay in two ranges never succeeded](bugs/a-long-read-across-ranges-never-ends.md)
 - [One MULTI of EXPIREs takes all nodes to twice their memory, and again at each start](bugs/a-multi-of-expires-keeps-a-cluster-down.md)
 - [A new connection's pipeline of writes and reads of long values runs out of time](bugs/a-new-pipeline-of-long-reads-runs-out-of-time.md)
@@ -277,6 +278,7 @@ Written by `go run ./tools/journal`.
 - [Bad sectors in the Raft log keep a node restarting for ever](bugs/bad-log-sector-restarts-for-ever.md)
 - [A bad line in `passwords` kept a node from starting again](bugs/bad-password-line-stops-a-start.md)
 - [One bad sector in a small file makes a node exit at every start](bugs/bad-sector-in-a-small-file.md)
+- [A blocked command answered nil, although its element had been confirmed long before](bugs/blocked-command-guesses-nil.md)
 - [A node whose port was blocked passed `/readyz`](bugs/blocked-port-is-ready.md)
 - [A fork went unnoticed if the boots that show it were told, or saved, too late](bugs/boots-are-told-too-late.md)
 - [With one node down, a brief stall of a follower's disk deposed every leader](bugs/brief-stall-deposes-a-needed-leader.md)

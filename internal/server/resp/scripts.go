@@ -180,13 +180,18 @@ func evalWith(access Access) routine {
 		if s.ReadOnly {
 			within.access = min(within.access, ReadOnly)
 		}
-		return s.Run(script.Env{Keys: args[2 : 2+n], Args: args[2+n:], RESP3: in.resp3, Meter: in.meter, Call: func(args [][]byte) ([]byte, error) {
+		reply, err := s.Run(script.Env{Keys: args[2 : 2+n], Args: args[2+n:], RESP3: in.resp3, Meter: in.meter, Call: func(args [][]byte) ([]byte, error) {
 			if strings.HasPrefix(string(lower(args[0])), "eval") {
 				return appendError(nil, errNotFromScript), nil
 			} else if slices.ContainsFunc(args, func(arg []byte) bool { return len(arg) > wire.MaxValueBytes }) {
-				return appendError(nil, string(errLongValue)), nil
+				return nil, unlikeRedis(strings.TrimPrefix(string(errLongValue), "ERR "))
 			}
 			return within.do(args)
 		}})
+		// A script may probe for a command, and do without. One that fails after that has been cut short where Redis would have gone on.
+		if text, failed := bytes.CutPrefix(reply, []byte("-ERR ")); failed && within.lacked {
+			return nil, unlikeRedis(bytes.TrimSpace(text))
+		}
+		return reply, err
 	}
 }

@@ -17,6 +17,7 @@ const (
 
 	errLongTransaction = "ERR the transaction is too long"
 	errDiscarded       = "EXECABORT Transaction discarded because of previous errors."
+	discardedFor       = "EXECABORT Transaction discarded because of: "
 )
 
 // A transaction is what a connection has sent since MULTI.
@@ -76,7 +77,7 @@ func (c *conn) spoil(refused *command) {
 	if refused.refusedForNow() {
 		atExec = refused.failed + " " + refused.why
 	} else if refused.fitForRedis && t.pipelined && t.quirk == multiOfPhpredis {
-		atExec = "EXECABORT Transaction discarded because of: " + refused.why
+		atExec = discardedFor + refused.why
 	}
 	if atExec != "" {
 		refused.failed, refused.why, refused.text = "", "", []byte(queuedReply)
@@ -157,9 +158,12 @@ func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
 			return refusing(members[i].errorText() + "; the transaction is discarded")
 		} else if members[i].errorText() == string(errNoScript) { // Redis would run the others, but only another node may know the script. See unstored.
 			return refusing(errLacksScript)
+		} else if members[i].fitForRedis {
+			return refusing(discardedFor + members[i].why)
 		}
 	}
-	if slices.ContainsFunc(members, func(m *command) bool { return m.shape == ofProgram }) {
+	// Only a program can discard the others if an APPEND makes its value too long.
+	if slices.ContainsFunc(members, func(m *command) bool { return m.shape == ofProgram || m.op == wire.Append && len(members) > 1 }) {
 		return newProgram(conditions, t.queued, members, c.sender(), asExec)
 	}
 	cmd := newAtom(conditions, members...)

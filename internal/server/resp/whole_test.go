@@ -1,0 +1,71 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// Redis carries out each of these, so no program expects the commands beside one to commit without it.
+func TestARefusalThatRedisWouldNotGiveDiscardsItsWholeTransaction(t *testing.T) {
+	long := func(bytes int) string { return strings.Repeat("x", bytes) }
+	c := open(t, nil).dial()
+	for i := range 20 {
+		c.sendRaw(encode("RPUSH", "huge", long(900<<10)) + encode("SADD", "wordy", fmt.Sprint(i, long(100<<10))))
+		c.expect(fmt.Sprint(i+1), "1")
+	}
+	c.sendRaw(encode("SET", "log", long(wire.MaxValueBytes)))
+	c.expect("OK")
+	for _, refused := range [][]string{
+		{"LRANGE", "huge", "0", "-1"},
+		{"RENAME", "huge", "other"},
+		{"ZADD", "retry", "1", long(300 << 10)},
+		{"SADD", long(wire.MaxKeyBytes), "member"},
+		{"SSCAN", "wordy", "0", "COUNT", "100", "MATCH", "*" + long(900) + "y*"},
+		{"APPEND", "log", "x"},
+		{"SET", long(wire.MaxKeyBytes + 1), "v"},
+		{"SET", "forged", wire.HeadMark},
+		{"PUBLISH", long(wire.MaxKeyBytes + 1), "m"},
+	} {
+		c.script("SET job kept => OK")
+		c.sendRaw(encode("multi") + encode("DEL", "job") + encode(refused...) + encode("exec"))
+		c.expect("OK", "QUEUED", "QUEUED")
+		c.expectError(refused[0])
+		for _, call := range []string{"call", "pcall"} {
+			c.sendRaw(encode(append([]string{"EVAL", "redis.call('del', KEYS[1]) return redis." + call + "(unpack(ARGV))", "1", "job"}, refused...)...))
+			c.expect("-ERR")
+		}
+		c.script("GET job => 'kept'")
+	}
+	c.script(`LRANGE huge 0 -1 => -ERR
+		MULTI => OK
+		DEL job => QUEUED
+		APPEND short x => QUEUED
+		INCR log => QUEUED
+		EXEC => [1 1 -ERR]`)
+}
+
+// expectError takes any error that is a whole reply.
+func (c *client) expectError(of string) {
+	c.Helper()
+	if line, err := c.in.ReadString('\n'); !strings.HasPrefix(line, "-E") {
+		c.Fatalf("%s gives %.100q: %v", of, line, err)
+	}
+}
+
+func TestAScriptThatFailsOnACommandThatDroverLacksChangesNothing(t *testing.T) {
+	c := open(t, func(d *frontend) { d.fake.version = version.V0_4 }).dial()
+	for _, lacking := range []string{"'pfadd', 'k', 'v'", "'keys', '*'", "'hset', 'h', 'f', 'v'", "'publish', 'c', 'm'"} {
+		c.script("SET job kept => OK")
+		c.sendRaw(encode("EVAL", "redis.call('del', 'job') redis.call("+lacking+")", "0"))
+		c.expect("-ERR")
+		c.script("GET job => 'kept'")
+
+		c.sendRaw(encode("EVAL", "if redis.pcall("+lacking+").err then return redis.call('del', 'job') end", "0"))
+		c.expect("1")
+	}
+	c.script("SET job kept => OK\nmulti => OK\nHSET new f v => QUEUED\nDEL job => QUEUED\nexec => -EXECABORT\nGET job => 'kept'")
+}
