@@ -73,6 +73,7 @@ Written by `go run ./tools/journal`.
 - [A client with many busy connections](decisions/many-connections.md)
 - [Figures that can be trusted](decisions/measuring.md)
 - [Small ranges merge](decisions/merges.md)
+- [Messages commit with their transaction](decisions/messages-commit-with-their-transaction.md)
 - [Sending in rounds when CPU is short](decisions/metronome.md)
 - [Moving data: tables, batches, or files](decisions/moving-data.md)
 - [Names, containers and typed input](decisions/names-and-containers.md)
@@ -248,6 +249,7 @@ Written by `go run ./tools/journal`.
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
 
 ## Closed bugs
+- [One burst leaves publishing 40 times slower](bugs/a-burst-slows-publishing-for-good.md)
 - [A blocked pop ran for a client whose close was stuck behind its commands](bugs/a-close-behind-a-full-socket.md)
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
 - [A hot range stays on a node that is too weak for it](bugs/a-hot-range-stays-on-a-weak-node.md)
@@ -260,6 +262,7 @@ Written by `go run ./tools/journal`.
 - [A script was refused for as long as others kept its key busy](bugs/a-script-starves-on-a-busy-key.md)
 - [The scrub of a tray did not end when its node stopped](bugs/a-scrub-of-a-tray-outlasts-its-node.md)
 - [A transaction whose commit took over 3 s could lose some of its writes](bugs/a-slow-commit-tears-a-transaction.md)
+- [A suspended node's subscribers skip messages](bugs/a-suspended-node-skips-messages.md)
 - [A test of full shelves starves in the gate](bugs/a-test-of-full-shelves-starves-in-the-gate.md)
 - [A transaction's inner steps counted as writes](bugs/a-transactions-steps-count-as-writes.md)
 - [A client that left amid a `MULTI` kept its share of the node's memory for good](bugs/abandoned-multi-keeps-its-memory.md)
@@ -315,6 +318,7 @@ Written by `go run ./tools/journal`.
 - [A command waits for as long as a node is paused](bugs/command-waits-for-a-paused-node.md)
 - [Commands exited with 0 although their output could not be written](bugs/commands-succeed-without-their-output.md)
 - [A refused write of a manifest is repeated without its condition](bugs/conditional-put-loses-its-condition.md)
+- [Confirmed messages vanish, and subscribers stay open](bugs/confirmed-messages-vanish.md)
 - [A connection outlived an expired intermediate certificate](bugs/connection-outlives-an-intermediate.md)
 - [A client's connection outlived its certificate](bugs/connection-outlives-its-certificate.md)
 - [A restored or cloned directory helps to elect a leader that lacks a write](bugs/copied-directory-votes.md)

@@ -83,7 +83,9 @@ func (s *Selection) survey(r archive.Record, found *PartResult) error {
 
 // putOf returns what this pass writes for a record, or nil.
 func (s *Selection) putOf(r archive.Record) *put {
-	if s == nil {
+	if wire.IsMessage(r.Key) { // The log of messages speaks of its own cluster's ranges.
+		return nil
+	} else if s == nil {
 		return &put{req: wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value)}, ttl: r.TTL, hidden: true}
 	}
 	key, isPage := s.place(r)

@@ -144,7 +144,7 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 	for err == nil {
 		var page wire.Response
 		page, err = settled(db.Do(ctx, req))
-		if len(page.Pairs) > 0 && wire.IsMessage(page.Pairs[0].Key) { // Nobody can delete those, and they expire.
+		if len(page.Pairs) > 0 && wire.IsMessage(page.Pairs[0].Key) { // Nobody can delete those.
 			req.HidePages(&page)
 		}
 		if len(page.Pairs) > 0 {

@@ -135,7 +135,7 @@ func OwnerOf(key []byte) (owner []byte, id uint64, isPage bool) {
 	return key[:n:n], binary.BigEndian.Uint64(key[n+len(pageTag):]), true
 }
 
-// MessageKey returns a key of the log of published messages. Those are hidden as pages are, but have no head, and expire by themselves.
+// MessageKey returns a key of the log of published messages. Those are hidden as pages are, but have no head, and are never garbage. See package messages.
 func MessageKey(id, number uint64) []byte { return PageKey([]byte(pageTag), id, number) }
 
 // IsMessage reports whether a key is one of those.

@@ -95,7 +95,13 @@ type Transaction struct {
 	// Tentative has the session forget a No, so that the sender can try another transaction under the same ID.
 	// Plain writes of the home's keys give way to that for a moment.
 	Tentative bool
+
+	// Post is what it publishes, if anything. Only a program's may have one.
+	Post *Post
 }
+
+// The bits of the byte that follows Lenient.
+const isTentative, hasPost = 1, 2
 
 // Request returns the Commit of t, which must not be empty. The range of its first step's key coordinates it.
 func (t *Transaction) Request() Request {
@@ -122,9 +128,9 @@ func (t *Transaction) Keys() iter.Seq[[]byte] {
 	}
 }
 
-// Changes reports whether any step is a write.
+// Changes reports whether any step is a write, or it publishes.
 func (t *Transaction) Changes() bool {
-	return slices.ContainsFunc(t.Steps, func(s Step) bool { return s.Op != Get })
+	return t.Post != nil || slices.ContainsFunc(t.Steps, func(s Step) bool { return s.Op != Get })
 }
 
 // Bytes bounds the length of c's encoding.
@@ -135,7 +141,7 @@ func (s *Step) Bytes() int { return len(s.Key) + len(s.Value) + len(s.Expected) 
 
 // Bytes bounds the length of t's encoding.
 func (t *Transaction) Bytes() int {
-	bytes := 8
+	bytes := 8 + t.Post.Bytes()
 	t.weigh(func(_ []byte, more int) { bytes += more })
 	return bytes
 }
@@ -153,6 +159,9 @@ func (t *Transaction) weigh(add func(key []byte, bytes int)) {
 func (t *Transaction) Check() error {
 	if n := len(t.Conditions) + len(t.Steps); n > MaxTransactionItems {
 		return fmt.Errorf("transaction of %d conditions and operations is over the limit of %d", n, MaxTransactionItems)
+	}
+	if t.Post != nil && len(t.Post.Messages) > MaxPostBytes {
+		return errors.New("the transaction's post is too long")
 	}
 	for _, c := range t.Conditions {
 		if c.Test < Absent || c.Test >= testLimit {
@@ -215,13 +224,22 @@ func (q *Request) checkCommit(forwarded bool) error {
 		return errors.New("the transaction is empty or malformed")
 	} else if forwarded {
 		return t.Check()
+	} else if t.Post != nil {
+		return errors.New("a client's transaction cannot publish")
 	}
 	return cmp.Or(t.RefuseAnchors(), t.Check())
 }
 
 // Append appends t's encoding to b.
 func (t *Transaction) Append(b []byte) []byte {
-	b = codec.AppendCount(codec.AppendBool(codec.AppendBool(slices.Grow(b, t.Bytes()), t.Lenient), t.Tentative), len(t.Conditions))
+	var bits uint8
+	if t.Tentative {
+		bits |= isTentative
+	}
+	if t.Post != nil {
+		bits |= hasPost
+	}
+	b = codec.AppendCount(codec.AppendUint(codec.AppendBool(slices.Grow(b, t.Bytes()), t.Lenient), bits), len(t.Conditions))
 	for _, c := range t.Conditions {
 		b = codec.AppendUint(codec.AppendUint(b, c.Place), c.Test)
 		b = codec.AppendInt(codec.AppendBytes(codec.AppendBytes(b, c.Key), c.Value), c.Number)
@@ -237,6 +255,9 @@ func (t *Transaction) Append(b []byte) []byte {
 			b = codec.AppendBytes(b, s.Anchor)
 		}
 	}
+	if t.Post != nil {
+		return t.Post.Append(b)
+	}
 	return b
 }
 
@@ -250,13 +271,17 @@ func ReadTransaction(r *codec.Reader) Transaction {
 		}
 		return n
 	}
-	t := Transaction{Lenient: r.Bool(), Tentative: r.Bool(), Conditions: make([]Condition, count())}
+	lenient, bits := r.Bool(), codec.Uint[uint8](r)
+	t := Transaction{Lenient: lenient, Tentative: bits&isTentative != 0, Conditions: make([]Condition, count())}
 	for i := range t.Conditions {
 		t.Conditions[i] = readCondition(r)
 	}
 	t.Steps = make([]Step, count())
 	for i := range t.Steps {
 		t.Steps[i] = readStep(r)
+	}
+	if bits&hasPost != 0 {
+		t.Post = new(ReadPost(r))
 	}
 	return t
 }

@@ -22,6 +22,10 @@ func (h *txnHost) Call(req wire.Request, timeout time.Duration, done func(wire.R
 	h.env.Call(req, timeout, done)
 }
 
+func (h *txnHost) Relay(offer wire.PostOffer, timeout time.Duration, done func(wire.Response)) {
+	h.env.Relay(offer, timeout, done)
+}
+
 func (h *txnHost) Read(work, done func()) { h.env.Read(func() error { work(); return nil }, done) }
 
 // Measure reads long values only while some key of the range is due, since a deadline lies within its value.

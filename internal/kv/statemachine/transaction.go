@@ -240,6 +240,10 @@ func (s *State) decide(w *Write, last session, values Values, b *engine.Batch) R
 		for _, h := range d.Holds {
 			s.table().Commit(h, s.Home, b)
 		}
+		if post := d.Part.Post; post != nil {
+			mark := wire.AppendOutcome(nil, wire.PostPlace, wire.Outcome{Value: s.table().Post(*post, s.Applied, s.Home, b).Append(nil)})
+			t.outcomes, read = append(t.outcomes, mark...), read+len(mark)
+		}
 		result, kept = Result{Number: intent.JustCommitted, Value: t.outcomes}, Result{Code: wire.ValueLost}
 		if read <= int(d.Room) {
 			kept = Result{Value: slices.Concat(t.outcomes, d.Outcomes)}
@@ -288,6 +292,7 @@ func (s *State) resolve(w *Write, values Values, b *engine.Batch) Result {
 			s.transactions.Forget(ticket, s.Home, b)
 		}
 	}
+	s.transactions.DropPosts(m.Relayed, s.Home, b)
 	s.transactions = s.transactions.OrNil()
 	return Result{Value: []byte(s.Desc.Span.End)}
 }

@@ -75,6 +75,8 @@ func (l *lone) Call(req wire.Request, _ time.Duration, done func(wire.Response))
 // RangeEnd knows of no split.
 func (*lone) RangeEnd([]byte) string { return "" }
 
+func (*lone) Relay(wire.PostOffer, time.Duration, func(wire.Response)) { panic("nothing publishes") }
+
 func (*lone) Unsent(ranges.NodeID) int { return 0 }
 
 func (l *lone) Read(work func() error, done func()) { l.Run(Read, work, done) }

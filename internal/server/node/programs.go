@@ -9,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/server/messages"
 	"github.com/drover-kv/drover/internal/server/program"
 	"github.com/drover-kv/drover/internal/server/resp"
 )
@@ -17,7 +18,7 @@ import (
 type programNode struct{ *storeHost }
 
 func (h *storeHost) newRunner() *program.Runner {
-	return program.NewRunner(programNode{h}, resp.Interpret, h.budget.total/16)
+	return program.NewRunner(programNode{h}, messages.WithRelays(resp.Interpret), h.budget.total/16)
 }
 
 func (n programNode) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {

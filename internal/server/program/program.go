@@ -58,6 +58,18 @@ func decode(b []byte) (Program, error) {
 	return p, cmp.Or(r.Close(), (&wire.Transaction{Conditions: p.Conditions}).RefuseAnchors())
 }
 
-// An Interpreter runs a program's code, and returns its reply, which must not be empty or begin with a zero byte. It is called concurrently, and perhaps
+// withMark begins the reply of a program that has left a wire.Post.
+const withMark = 2
+
+// CutMark returns the mark of the post that a program has left, if it has, and the reply that its Interpreter has given.
+func CutMark(answer []byte) (_ wire.Mark, reply []byte, found bool) {
+	if len(answer) == 0 || answer[0] != withMark {
+		return wire.Mark{}, answer, false
+	}
+	r := codec.NewReader(answer[1:])
+	return wire.ReadMark(r), r.Rest(), true
+}
+
+// An Interpreter runs a program's code, and returns its reply, which must not be empty or begin with a zero byte or withMark. It is called concurrently, and perhaps
 // several times for one request. It must return any error that it gets from keys.
 type Interpreter func(code []byte, keys *Keys) (reply []byte, err error)

@@ -29,9 +29,10 @@ type atom struct {
 
 	packed []*verb // Those of the commands that it carries out together. See pack.
 
-	publishes bool // It is a PUBLISH, whose key no client may name.
-	hidesNil  bool // Nil is no reply: it is a pack, or a run of a command that blocks.
-	woken     bool // It is such a run, and not the first.
+	publishes  bool // It is a PUBLISH, whose key no client may name.
+	mayPublish bool // It is a program with that, or with a script.
+	hidesNil   bool // Nil is no reply: it is a pack, or a run of a command that blocks.
+	woken      bool // It is such a run, and not the first.
 
 	keyQueue *router.KeyQueue // Of its part.
 }
@@ -153,7 +154,7 @@ func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
 	switch {
 	case !c.note(r, err) || !p.makeRoom(c, min(len(r.Value), maxReplyBytes)):
 	case c.shape == ofProgram:
-		c.setReply(p.sendOutbox(c, r.Value))
+		c.setReply(p.takePost(c, r.Value))
 		if c.op.Writes() && len(c.text) > 0 {
 			p.server.wrote(c.atom.keys)
 		}

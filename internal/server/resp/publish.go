@@ -4,56 +4,32 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/messages"
 	"github.com/drover-kv/drover/internal/server/numeral"
+	"github.com/drover-kv/drover/internal/server/program"
 	"github.com/drover-kv/drover/internal/server/script"
 )
 
-// Published messages go into one log, which is hidden keys that expire:
-//
-//	wire.MessageKey(0, 0)          -> epoch(8) number(8), those of the latest
-//	wire.MessageKey(epoch, number) -> channel message
-//
-// So they have one order, and outlive a change of leader. Those of a script or an EXEC are no part of its transaction, or all that
-// publish would race for one key. They come back with its reply, and its node publishes them before it passes that on.
-// A node with subscribers follows the log, and matches names and patterns itself. If it misses a message, it closes them all.
+// Published messages go into the log of package messages. A node with subscribers follows that, and matches names and patterns itself.
+// If it misses a message, it closes them all.
 
 const (
-	messageTTL = 15 * time.Second
-
-	// The log's end is forgotten after endTTL without a message, and the next begins a new epoch.
-	// A node that has not read it for maxUnread could have missed the last of an epoch without noticing.
-	endTTL, maxUnread = time.Minute, 45 * time.Second
-
 	followGap = 5 * time.Millisecond
 
+	// A node that has not read the log for maxUnread closes its subscribers, which may then find another.
+	maxUnread = 45 * time.Second
+
 	// maxChannelBytes bounds a pattern too, and so what one match costs.
-	maxChannelBytes, maxMessageBytes = 1 << 10, wire.MaxValueBytes - 2<<10
+	maxChannelBytes, maxMessageBytes = messages.MaxChannelBytes, messages.MaxMessageBytes
 
 	errLongChannel = "ERR a channel or pattern is longer than 1 KiB"
 )
-
-var logEndKey = wire.MessageKey(0, 0)
-
-// A position is that of a message. It is zero while the log is empty.
-type position struct{ epoch, number uint64 }
-
-func positionIn(value []byte) position {
-	r := codec.NewReader(value)
-	if at := (position{r.Fixed(), r.Fixed()}); r.Err() == nil {
-		return at
-	}
-	return position{}
-}
-
-// nextKey returns the key of the message behind p.
-func (p position) nextKey() []byte { return wire.MessageKey(p.epoch, p.number+1) }
 
 // buildPublish adds the reply to the arguments, since only this node knows its subscribers.
 func buildPublish(c *conn, args [][]byte) *command {
@@ -84,79 +60,34 @@ func publish(in *interpreter, args [][]byte) ([]byte, error) {
 	if err := in.requireCollections("publish"); err != nil {
 		return appendError(nil, err.Error()), nil
 	}
-	defer in.keys.LiftRights()() // The log is everybody's, and checkCall has judged the channel.
-	if err := in.keys.Reserve(2 * (len(args[0]) + len(args[1]))); err != nil {
-		return nil, err
-	} else if in.inScript || in.form == asExec {
-		return appendInt(nil, in.receivers), in.outbox.add(args[0], args[1])
+	in.outbox.Add(args[0], args[1])
+	if in.outbox.Count > 8<<10 || in.outbox.Bytes > 8<<20 {
+		return nil, errManyMessages
 	}
-	seen, err := in.take(wire.Step{Op: wire.Get, Key: logEndKey})
-	if err != nil {
-		return nil, err
-	}
-	end := positionIn(seen[0].Value)
-	if end.epoch == 0 {
-		end.epoch = rand.Uint64() | 1
-	}
-	_, err = in.take(
-		wire.Step{Op: wire.Put, Key: end.nextKey(), Value: append(codec.AppendBytes(nil, args[0]), args[1]...), Options: wire.Options{TTL: messageTTL}},
-		wire.Step{Op: wire.Put, Key: logEndKey, Value: codec.AppendFixed(codec.AppendFixed(nil, end.epoch), end.number+1), Options: wire.Options{TTL: endTTL}})
-	return appendInt(nil, in.receivers), err
+	return appendInt(nil, in.receivers), in.keys.Reserve(2 * (len(args[0]) + len(args[1])))
 }
-
-// An outbox has the messages of one program.
-type outbox struct {
-	count    int
-	messages []byte
-}
-
-// withOutbox begins a reply that has one. No reply of the protocol's does.
-const withOutbox = 1
 
 var errManyMessages = fmt.Errorf("%w: it would publish more than 8192 messages, or more than 8 MiB", script.ErrLimit)
 
-func (o *outbox) add(channel, message []byte) error {
-	o.count, o.messages = o.count+1, codec.AppendBytes(codec.AppendBytes(o.messages, channel), message)
-	if o.count > 8<<10 || len(o.messages) > 8<<20 {
-		return errManyMessages
+// withAfter stands where a call's count would, and ends the code of a program. The mark of its connection's latest post follows.
+const withAfter, afterBytes = maxArgs + 1, 32
+
+// followPosts keeps what c publishes behind what the connection has published. Its earlier programs must have ended. The lock must be held.
+func (p *pipeline) followPosts(c *command) {
+	if p.posted != (wire.Mark{}) && c.atom != nil && c.atom.mayPublish {
+		part := &c.parts[0]
+		part.Value = p.posted.Append(codec.AppendUint(slices.Clip(part.Value), uint32(withAfter)))
 	}
-	return nil
 }
 
-func (o *outbox) wrap(reply []byte) []byte {
-	if o.count == 0 {
-		return reply
-	}
-	return append(codec.AppendBytes([]byte{withOutbox}, o.messages), reply...)
-}
-
-// sendOutbox is the inverse of wrap. It keeps c unfinished until the messages are published, or have had a command's time. The lock must be held.
-// c has applied, and so succeeds either way.
-func (p *pipeline) sendOutbox(c *command, wrapped []byte) (reply []byte) {
-	if len(wrapped) == 0 || wrapped[0] != withOutbox {
-		return wrapped
-	}
-	r := codec.NewReader(wrapped[1:])
-	messages := codec.NewReader(bytes.Clone(r.Bytes()))
-	c.pending++
-	go func() {
-		var calls []queued
-		for messages.More() {
-			calls = append(calls, queued{verbs["publish"], [][]byte{messages.Bytes(), messages.Bytes()}})
-		}
-		members := slices.Repeat([]*command{{shape: ofProgram, atom: new(atom)}}, len(calls))
-		all := programOf(nil, calls, members, senderOf(ReadWrite, false), asOne)
-		all.Keys = [][]byte{logEndKey}
-		req := all.Request()
-		req.Options.Flags = wire.PastGate
-		if _, err := p.server.call(p.party(), req, p.server.budget); err != nil && p.server.Log != nil {
-			p.server.Log.Debug("the messages of a script or transaction may be lost", "reason", err)
-		}
+// takePost returns the reply within the answer to a program. The lock must be held.
+func (p *pipeline) takePost(c *command, answer []byte) []byte {
+	mark, reply, found := program.CutMark(answer)
+	if found {
+		p.posted = mark
 		p.server.hub.poke()
-		p.mu.Lock()
-		p.requestEnded(c)
-	}()
-	return r.Rest()
+	}
+	return p.sendMessages(c, reply)
 }
 
 // A hub has a node's subscribers, and follows the log while there are any. It is safe for concurrent use. Its lock comes before a pipeline's.
@@ -214,7 +145,7 @@ func (h *hub) catchUp(s *subscriber) error {
 
 // follow runs until there are no subscribers.
 func (h *hub) follow() {
-	f, rechecked := follower{hub: h}, time.Now()
+	reader, readAt, rechecked := messages.Reader{Do: h.server.read, Deliver: h.deliver}, time.Now(), time.Now()
 	for {
 		h.mu.Lock()
 		this := h.next
@@ -225,7 +156,13 @@ func (h *hub) follow() {
 			close(this.done)
 			return
 		}
-		this.err = f.read()
+		this.err = reader.CatchUp()
+		if this.err == messages.ErrGap || this.err != nil && time.Since(readAt) >= maxUnread {
+			h.closeIf(func(*subscriber) bool { return true })
+		}
+		if this.err == nil || this.err == messages.ErrGap {
+			this.err, readAt = nil, time.Now()
+		}
 		close(this.done)
 		if time.Since(rechecked) >= recheckInterval {
 			h.closeIf((*subscriber).hasLapsed)
@@ -247,53 +184,6 @@ func (h *hub) closeIf(must func(*subscriber) bool) {
 			s.close()
 		}
 	}
-}
-
-// A follower is how far a hub has read.
-type follower struct {
-	*hub
-	at     position
-	readAt time.Time // When the latest round began that has succeeded. It is zero before the first.
-}
-
-func (f *follower) read() error {
-	began := time.Now()
-	value, err := f.server.get(logEndKey)
-	end := positionIn(value)
-	whole := !f.readAt.IsZero() && time.Since(f.readAt) < maxUnread
-	if err == nil && whole {
-		whole, err = f.readUpTo(end)
-	}
-	if !whole {
-		f.closeIf(func(*subscriber) bool { return true })
-	}
-	if err == nil {
-		f.at, f.readAt = end, began
-	}
-	return err
-}
-
-// readUpTo delivers messages, and reports whether none is missing so far.
-func (f *follower) readUpTo(end position) (whole bool, _ error) {
-	if f.at.epoch != end.epoch {
-		f.at = position{epoch: end.epoch}
-	}
-	for from := f.at.nextKey(); f.at.number < end.number && len(from) > 0; {
-		page, err := f.server.read(wire.Request{Op: wire.Scan, Key: from, End: end.nextKey(), Options: wire.Options{Flags: wire.Raw}})
-		if err != nil {
-			return true, err
-		}
-		for _, pair := range page.Pairs {
-			if !bytes.Equal(pair.Key, f.at.nextKey()) {
-				return false, nil
-			}
-			r := codec.NewReader(pair.Value)
-			f.deliver(r.Bytes(), r.Rest())
-			f.at.number++
-		}
-		from = page.Resume
-	}
-	return f.at == end, nil
 }
 
 // read makes a request for the node itself. It returns an error unless the answer is OK or No.

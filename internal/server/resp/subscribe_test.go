@@ -3,16 +3,62 @@ package resp
 import (
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/server/messages"
 )
+
+func (f *fake) expireMessages() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.data, func(key string, _ []byte) bool {
+		_, epoch, _ := wire.OwnerOf([]byte(key))
+		return wire.IsMessage([]byte(key)) && epoch != 0
+	})
+}
+
+// keepPost adds its mark to outcomes. Each post is of a range of its own, so only After orders it. The lock must be held.
+func (f *fake) keepPost(post *wire.Post, outcomes []byte) []byte {
+	if post == nil {
+		return outcomes
+	}
+	f.posted++
+	post.Mark = wire.Mark{Range: ranges.RangeID(f.posted), Number: 1}
+	f.posts = append(f.posts, *post)
+	return wire.AppendOutcome(outcomes, wire.PostPlace, wire.Outcome{Value: post.Mark.Append(nil)})
+}
+
+// relay offers each post once, the newest first.
+func (f *fake) relay() {
+	f.mu.Lock()
+	posts := f.posts
+	f.posts = nil
+	f.mu.Unlock()
+	for i, post := range slices.Backward(posts) {
+		messages.Relay(wire.PostOffer{Posts: []wire.Post{post}}, func(req wire.Request, done func(wire.Response)) {
+			if f.before == nil || f.before(req, 0) == nil {
+				done(f.apply(req))
+			}
+		}, func(r wire.Response) {
+			if r.Number == 1 {
+				posts = slices.Delete(posts, i, i+1)
+			}
+		})
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.posts = append(posts, f.posts...)
+}
 
 func TestSubscribersGetTheBytesThatRedisSends(t *testing.T) {
 	redis := startRedis(t)
@@ -73,9 +119,7 @@ func TestMessagesReachAnotherNodeInOrder(t *testing.T) {
 		publisher.script("PUBLISH c 1 => 0\nPUBLISH c 2 => 0\nPUBLISH c 3 => 0\nKEYS * => []\nDBSIZE => 0\nDELRANGE a z => 0")
 		listener.expect("['message' 'c' '1']", "['message' 'c' '2']", "['message' 'c' '3']")
 
-		d.fake.mu.Lock()
-		clear(d.fake.data) // As when the log has expired.
-		d.fake.mu.Unlock()
+		d.fake.expireMessages()
 		publisher.script("PUBLISH c 4 => 0")
 		listener.expect("['message' 'c' '4']")
 	})
@@ -86,7 +130,7 @@ func TestANodeThatMissesAMessageClosesItsSubscribers(t *testing.T) {
 		lasts   time.Duration
 		expires bool
 		want    string
-	}{{time.Second, false, "['message' 'c' 'm']"}, {time.Second, true, "closed"}, {endTTL, false, "closed"}} {
+	}{{time.Second, false, "['message' 'c' 'm']"}, {time.Second, true, "closed"}, {time.Minute, false, "closed"}} {
 		bubble.Test(t, func(t *testing.T) {
 			var down atomic.Bool
 			d := open(t, func(d *frontend) {
@@ -102,11 +146,9 @@ func TestANodeThatMissesAMessageClosesItsSubscribers(t *testing.T) {
 			down.Store(true)
 			time.Sleep(moment)
 			d.dial().script("PUBLISH c m => 1\nSUBSCRIBE c => -TRYAGAIN")
-			d.fake.mu.Lock()
 			if outage.expires {
-				delete(d.fake.data, string(position{epoch: positionIn(d.fake.data[string(logEndKey)]).epoch}.nextKey()))
+				d.fake.expireMessages()
 			}
-			d.fake.mu.Unlock()
 			time.Sleep(outage.lasts)
 			down.Store(false)
 			listener.expect(outage.want)
@@ -134,7 +176,7 @@ func TestASlowSubscriberIsClosedAndHoldsUpNoOther(t *testing.T) {
 	publisher.expect("-ERR", "-ERR")
 }
 
-func TestAScriptOrATransactionPublishesOnlyIfItCommitsAndLocksNoLog(t *testing.T) {
+func TestAScriptOrATransactionPublishesOnlyIfItCommitsAndNeedsNoLog(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var logIsDown atomic.Bool
 		d := open(t, func(d *frontend) {
@@ -165,9 +207,17 @@ func TestAScriptOrATransactionPublishesOnlyIfItCommitsAndLocksNoLog(t *testing.T
 			listener.expect(fmt.Sprintf("['message' 'c' '%d']", i+1))
 		}
 		logIsDown.Store(true)
-		c.script("MULTI => OK\nPUBLISH c lost => QUEUED\nINCR k => QUEUED\nEXEC => [1 3]")
-		if _, found := d.fake.contents()[string(position{epoch: positionIn([]byte(d.fake.contents()[string(logEndKey)])).epoch, number: 5}.nextKey())]; found {
-			t.Error("the transaction has written the log itself")
+		began := time.Now()
+		c.script("MULTI => OK\nPUBLISH c 6 => QUEUED\nINCR k => QUEUED\nEXEC => [1 3]")
+		c.script(`EVAL "redis.call('publish','c',7)" 1 other => nil`)
+		if took := time.Since(began); took > moment {
+			t.Errorf("the replies have waited %v for the log", took)
 		}
+		logIsDown.Store(false)
+		c.script("PUBLISH c 8 => 1")
+		for range 2 {
+			d.fake.relay()
+		}
+		listener.expect("['message' 'c' '6']", "['message' 'c' '7']", "['message' 'c' '8']")
 	})
 }

@@ -157,6 +157,7 @@ func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (er
 	if err := r.heal(ctx); err != nil {
 		return err
 	}
+	r.load.upgraded.Store(true)
 	if r.opts.hasFinale() && !r.failed() {
 		if err := r.finale(ctx); err != nil {
 			return err
@@ -166,6 +167,8 @@ func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (er
 	r.verify(ctx)
 	r.load.readEverything(ctx)
 	r.judgeTransactions(ctx)
+	r.judgeMessages(ctx)
+	r.judgeQueues(ctx)
 	return nil
 }
 

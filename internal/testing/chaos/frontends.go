@@ -64,7 +64,7 @@ func (d nativeFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 			if err != nil {
 				return err
 			}
-			if !isTransactionKey(string(p.Key)) { // Only the last scan reaches those.
+			if !isTransactionKey(string(p.Key)) && !wire.IsMessage(p.Key) { // Only the last scan reaches those.
 				op.Pairs = append(op.Pairs, lincheck.Pair{Key: string(p.Key), Value: shorten(string(p.Value))})
 			}
 		}

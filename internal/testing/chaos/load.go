@@ -71,7 +71,10 @@ type load struct {
 		lastSeen atomic.Pointer[string]
 	}
 	transactions *txncheck.Workload
-	upgrading    bool // The cluster begins without them.
+	upgrading    bool        // The cluster begins without them.
+	upgraded     atomic.Bool // Every node has heard that its upgrade is finished.
+	mail         mail
+	queues       queues
 
 	probes  []*probe
 	knocks  []*probe     // Their attempts overlap, and are added under mu.
@@ -129,6 +132,8 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 	for i := range expiringClients {
 		l.tasks.Go(func() { l.keepExpiring(ctx, running, i) })
 	}
+	l.startMessages(ctx, running)
+	l.startQueues(ctx, running)
 	l.tasks.Go(func() { l.watchStatus(running) })
 	l.tasks.Go(func() {
 		for n := 0; clock.Sleep(running, burstInterval); n++ {
@@ -158,6 +163,8 @@ func (l *load) stop() {
 
 func (l *load) close() {
 	l.stop()
+	l.mail.stop()
+	l.mail.listeners.Wait()
 	l.closeFrontends()
 }
 

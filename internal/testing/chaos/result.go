@@ -14,6 +14,8 @@ const (
 	Durable      Promise = "nothing acknowledged is lost, reordered or applied twice"
 	Linearizable Promise = "each key's history is linearizable, and none expires early or comes back"
 	Serializable Promise = "transactions are whole and strictly serializable, and a bank keeps its total"
+	Delivers     Promise = "a subscriber gets every confirmed message once and in order, or is closed"
+	KeepsJobs    Promise = "a queue doubles no job, and loses none but to a pop without an answer"
 	Available    Promise = "a range that can reach its majorities answers in time"
 	Refuses      Promise = "a range that cannot refuses with a retryable error"
 	StepsDown    Promise = "a leader that cannot reach its majorities steps down"
@@ -27,7 +29,7 @@ const (
 )
 
 // Promises lists those that every run checks.
-var Promises = []Promise{Durable, Linearizable, Serializable, Expires, Available, Refuses, StepsDown, Sheds, Fenced, Heals, Truthful, Survives}
+var Promises = []Promise{Durable, Linearizable, Serializable, Delivers, KeepsJobs, Expires, Available, Refuses, StepsDown, Sheds, Fenced, Heals, Truthful, Survives}
 
 // A Violation is one breach of a promise, at times counted from the run's start.
 type Violation struct {
@@ -55,6 +57,7 @@ type Result struct {
 	CutOffRefusals, SurgeWrites       int
 	ExpiredKeys, Transactions         int
 	RedisTransactions, RedisUndecided int
+	Deliveries, Jobs                  int
 	LongSilences, HealthyStatuses     int
 	LongestSilenceDespiteMajority     time.Duration
 }
@@ -68,6 +71,7 @@ func (r Result) String() string {
 	fmt.Fprintf(&b, "Refusals by a replica that was cut off from its majority: %d. Writes in a surge with no other fault: %d.\n", r.CutOffRefusals, r.SurgeWrites)
 	fmt.Fprintf(&b, "Keys that were seen to expire: %d. Transactions that committed: %d, and %d through Redis, where %d ended as unknown.\n",
 		r.ExpiredKeys, r.Transactions, r.RedisTransactions, r.RedisUndecided)
+	fmt.Fprintf(&b, "Messages that subscribers heard: %d. Jobs that went through queues: %d.\n", r.Deliveries, r.Jobs)
 	fmt.Fprintf(&b, "Status said healthy %d times, which were held against %d silences of over %v.\n", r.HealthyStatuses, r.LongSilences, noticeWithin)
 	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
 	b.WriteString(r.Verdicts(Promises...))
@@ -84,6 +88,10 @@ func (r Result) judged(p Promise) bool {
 		return r.ExpiredKeys > 0
 	case Serializable:
 		return r.Transactions > 0 && r.RedisTransactions > 0
+	case Delivers:
+		return r.Deliveries > 0
+	case KeepsJobs:
+		return r.Jobs > 0
 	case Refuses:
 		return r.WithoutMajority > 0
 	case StepsDown:

@@ -54,7 +54,8 @@ type cluster struct {
 	operations   []*operation
 	pipelines    []*pipeline
 	transactions *transactor // See RunWithTransactions.
-	misrouted    struct {    // If set, the replica that gets every wire.Ask, even if it is cut off.
+	posts        *postOffice
+	misrouted    struct { // If set, the replica that gets every wire.Ask, even if it is cut off.
 		Range ranges.RangeID
 		Node  ranges.NodeID
 	}

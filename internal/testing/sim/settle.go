@@ -26,6 +26,7 @@ func (c *cluster) finish(keys [][]byte) {
 	c.await(c.unswept) // Before anything reads the keys.
 	c.transactions.check()
 	c.await(c.unresolved)
+	c.posts.check()
 	c.readAll(keys)
 	c.checkChecksums()
 	if c.profile.sessionBudget != 0 { // In every run, the wait would cost too much.

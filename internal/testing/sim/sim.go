@@ -94,6 +94,7 @@ func (c *cluster) play() {
 	c.chooseWildClock()
 	load := c.startWorkload()
 	c.transactions.start(load)
+	c.posts.start(load)
 	enemy := c.startNemesis(load)
 	stopOperator := c.startOperator()
 	c.startStaleNews()

@@ -18,6 +18,11 @@ import (
 
 // RunWithTransactions is Run with further clients, which send the transactions of package txncheck.
 func RunWithTransactions(seed uint64, trace io.Writer) Result {
+	c := clusterWithTransactions(seed, trace)
+	return c.result(seed, c.play)
+}
+
+func clusterWithTransactions(seed uint64, trace io.Writer) *cluster {
 	d := newDice(seed)
 	c := newCluster(d, drawProfile(d), trace)
 	var prefixes []string
@@ -27,7 +32,7 @@ func RunWithTransactions(seed uint64, trace io.Writer) Result {
 	c.transactions = &transactor{c: c, Workload: txncheck.NewWorkload(prefixes)}
 	c.profile.shelveAbove = int64(seed % 3 / 2) // In a third of the runs, nodes shelve every intent.
 	c.profile.adminOps = append(slices.Clone(c.profile.adminOps), adminOp{"split", requestSplit})
-	return c.result(seed, c.play)
+	return c
 }
 
 // isTransactionKey reports whether key is one of those that transactions use. checkHistory leaves them alone.

@@ -21,6 +21,11 @@ func TestTransactions(t *testing.T) {
 	})
 }
 
+// TestPosts is that with transactions that publish.
+func TestPosts(t *testing.T) {
+	runSeeds(t, RunWithPosts, []string{"post-relayed", "post-waits", "post-passed-over"})
+}
+
 // transaction reads one from the words of a line. Its keys end with a colon, and what follows that says what to do:
 //
 //	k:>v  put, with "ttl=D" if that is given     k:?v  if it holds v, or without v, if it is missing

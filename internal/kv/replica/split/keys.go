@@ -13,12 +13,13 @@ type keyFinder struct {
 }
 
 func (f *keyFinder) add(key []byte, bytes int64) {
-	owner, _, isPage := wire.OwnerOf(key)
+	owner, id, isPage := wire.OwnerOf(key)
 	if !isPage {
 		f.head, f.sinceHead = append(f.head[:0], key...), 0
 	}
 	switch {
 	case f.part == 0 || f.part+bytes <= f.limit/2 || len(f.keys) >= MaxKeys:
+	case id == 0 && wire.IsMessage(key): // The log of messages changes these together with its newest entries.
 	case isPage && string(owner) == string(f.head) && f.sinceHead < f.part: // A collection is slower across ranges, so it stays whole unless it alone is too large.
 		f.keys, f.part = append(f.keys, string(owner)), f.sinceHead
 	default:

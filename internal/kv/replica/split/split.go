@@ -13,6 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/strain"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/loadsplit"
 	"github.com/drover-kv/drover/internal/kv/replica/meter"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
@@ -159,6 +160,11 @@ func (s *Splitter) WatchLoad(perS float64, traffic *meter.Traffic) (splits bool)
 	}
 	if !sampled {
 		return false
+	}
+	for i := range keys {
+		if wire.IsMessage([]byte(keys[i])) { // Whatever adds to the log of messages needs its end, so no split divides that load.
+			keys[i] = string(wire.MessageKey(0, 0))
+		}
 	}
 	key, found := s.byLoad.Observe(keys)
 	return found && !s.Busy() && s.Request([]string{key}, "load", nil) == nil

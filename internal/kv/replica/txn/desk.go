@@ -6,6 +6,7 @@
 //	weigh.go        what a Commit will cost, before it locks anything
 //	retry.go        a Commit that comes again while it is being carried out
 //	resolver.go     how the decision reaches every intent, whoever dies meanwhile
+//	relay.go        how what a transaction publishes reaches the log of messages
 //	waiting.go      calls that meet a locked key; reserve.go keeps keys for a script's next try
 //	watch.go        whether a key has changed, without a version in the data; lookback.go, under an earlier leader
 //
@@ -66,6 +67,8 @@ type Host interface {
 	// that is not final says nothing of whether req has applied. RangeEnd guesses where key's range ends.
 	Call(req wire.Request, timeout time.Duration, done func(wire.Response))
 	RangeEnd(key []byte) string
+	// Relay is Call for the log of messages.
+	Relay(offer wire.PostOffer, timeout time.Duration, done func(wire.Response))
 	// Read runs work where it may wait for the disk, and then done where the replica runs.
 	Read(work, done func())
 	// Measure finds the lengths of keys' values in the same way.
@@ -93,6 +96,7 @@ type Desk struct {
 	office
 	coordinator coordinator
 	resolver    resolver
+	relay       relay
 	waiting     waiting
 	reviewAt    clock.Time
 }
@@ -117,6 +121,7 @@ func (o *office) submit(req *wire.Request, mark clock.Time, reply func(wire.Resp
 func NewDesk(l *view.Leader, host Host, node *Shared) *Desk {
 	d := &Desk{office: office{Leader: l, host: host, node: node}}
 	d.resolver = resolver{office: &d.office}
+	d.relay = relay{office: &d.office, resolver: &d.resolver}
 	d.coordinator = coordinator{office: &d.office, resolver: &d.resolver, waiting: &d.waiting, open: map[uint64]*attempt{}, absent: absentees{}, runs: map[wire.WriteID]*run{}}
 	d.waiting = waiting{office: &d.office, resolver: &d.resolver, reserved: map[string]reservation{}, looks: map[look]bool{}}
 	return d
@@ -171,9 +176,11 @@ func (d *Desk) Drive() (queued []Call) {
 	} else if d.Due(d.reviewAt) {
 		d.coordinator.review()
 		d.resolver.review()
+		d.relay.drop()
 		d.reviewAt = d.Now().Add(reviewEvery)
 		d.Due(d.reviewAt)
 	}
+	d.relay.drive()
 	d.waiting.drive()
 	queued, d.queued = d.queued, nil
 	return queued

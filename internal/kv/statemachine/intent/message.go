@@ -202,17 +202,26 @@ func PartOf(op wire.Op, value []byte) Prepare {
 type Resolve struct {
 	Commit, Abort []Ticket
 	Forget        []Ticket // For the home itself: these commits have reached all their keys.
+	Relayed       uint64   // Likewise: the log of messages has its posts up to this number.
 }
 
 // Encode returns the Value of the request.
 func (m Resolve) Encode() []byte {
-	return appendTickets(appendTickets(appendTickets(make([]byte, 0, 32), m.Commit), m.Abort), m.Forget)
+	b := appendTickets(appendTickets(appendTickets(make([]byte, 0, 32), m.Commit), m.Abort), m.Forget)
+	if m.Relayed != 0 {
+		return codec.AppendUint(b, m.Relayed)
+	}
+	return b
 }
 
 // DecodeResolve is the inverse of Encode.
 func DecodeResolve(b []byte) (Resolve, bool) {
 	r := codec.NewReader(b)
-	return whole(Resolve{Commit: readTickets(r), Abort: readTickets(r), Forget: readTickets(r)}, r)
+	m := Resolve{Commit: readTickets(r), Abort: readTickets(r), Forget: readTickets(r)}
+	if r.More() {
+		m.Relayed = codec.Uint[uint64](r)
+	}
+	return whole(m, r)
 }
 
 // An Ask asks an attempt's home what is to become of an intent. The Value of the answer is a Resolve, or empty if that is still open.

@@ -71,11 +71,11 @@ func (in *Intent) bytes() int64 {
 func (h Hold) bytes() int64 { return int64(len(h.First) + len(h.Last) + overhead) }
 
 // The first byte of a record's name.
-const intentPrefix, commitPrefix = 'i', 'c'
+const intentPrefix, commitPrefix, postPrefix = 'i', 'c', 'q'
 
 // IsRecord reports whether a record with this name is for Table.Load.
 func IsRecord(name []byte) bool {
-	return len(name) > 1 && (name[0] == intentPrefix || name[0] == commitPrefix)
+	return len(name) > 1 && (name[0] == intentPrefix || name[0] == commitPrefix || name[0] == postPrefix)
 }
 
 // pieces yields the name and the locks of each of the intent's records. None is much longer than a value.
@@ -160,17 +160,19 @@ func (l *Locks) Before(key string) (last string, found bool) {
 	return last, found
 }
 
-// A Table is the part of a range's replicated state that is about transactions: the intents on its keys, and a commit record
-// for each intent, here or elsewhere, that it has committed as the home. A nil *Table is empty, and can only be read.
+// A Table is the part of a range's replicated state that is about transactions: the intents on its keys, a commit record
+// for each intent, here or elsewhere, that it has committed as the home, and the posts that it has yet to relay. A nil *Table is empty, and can only be read.
 //
 // Invariant: locks has exactly the keys of intents. put checks that no key has two.
 type Table struct {
 	intents btree.Map[Ticket, *Intent]
 	commits btree.Map[Ticket, Hold]
+	posts   btree.Map[uint64, wire.Post]
 	locks   btree.Map[string, *Intent]
 	shared  *Locks // A copy of locks, or nil if they have changed since.
 	bytes   int64  // With the values of shelved intents.
 	shelved int64  // Those values.
+	posted  int64  // The posts.
 }
 
 // Bytes estimates the table's memory, were no intent shelved. It is zero only if the table is empty.
@@ -311,6 +313,7 @@ func (t *Table) Part(span ranges.Span, hasFirstKey bool) *Table {
 			part.putCommit(h)
 		}
 	}
+	t.dividePosts(part, hasFirstKey)
 	return part.OrNil()
 }
 
@@ -340,6 +343,9 @@ func (t *Table) AppendRecords(records []engine.Record) []engine.Record {
 	for h := range t.Commits() {
 		records = append(records, engine.Record{Name: commitName(h.Ticket), Value: h.append(nil)})
 	}
+	for p := range t.Posts(0) {
+		records = append(records, engine.Record{Name: postName(p.Number), Value: p.Append(nil)})
+	}
 	return records
 }
 
@@ -347,6 +353,11 @@ func (t *Table) AppendRecords(records []engine.Record) []engine.Record {
 func (t *Table) Load(name []byte, r *codec.Reader) {
 	if name[0] == commitPrefix {
 		t.putCommit(readHold(r))
+		return
+	} else if name[0] == postPrefix {
+		p := wire.ReadPost(r)
+		p.Messages = slices.Clone(p.Messages)
+		t.putPost(p)
 		return
 	}
 	in := &Intent{Ticket: Ticket(r.Bytes()), Attempt: readAttempt(r)}
