@@ -440,6 +440,7 @@ Written by `go run ./tools/journal`.
 - [A forwarded write that died with its connection waited out a second](bugs/forward-outlives-its-connection.md)
 - [A forwarded `RENAME` never applied, and broke the link between two nodes](bugs/forwarded-rename-drops-a-link.md)
 - [A key expired early after its leader was frozen, and all machines had rebooted](bugs/frozen-leader-and-a-reboot-expire-early.md)
+- [A write applied after a read had ruled it out, if its leader was frozen](bugs/frozen-leader-applies-late.md)
 - [A write applied twice if a frozen node's peers had been replaced](bugs/frozen-node-outlives-its-peers.md)
 - [A write applied twice if a frozen node's witnesses had restarted](bugs/frozen-node-outlives-its-witnesses.md)
 - [A write applied twice if a node's clock stood still while it held an attempt](bugs/frozen-node-repeats-a-write.md)

@@ -18,6 +18,9 @@ type Confirm struct {
 
 	Answer bool
 	Epoch  Epoch // The one that lasted after the question had arrived, or zero.
+
+	Timed bool       // The answer has Clock. It needs version.TimedConfirmations.
+	Clock clock.Time // The sender's, from after the question had arrived.
 }
 
 func (c *Confirm) append(b []byte) []byte {
@@ -81,6 +84,23 @@ func (s Supports) Confirm(leader ranges.NodeID, named Epoch) bool {
 type Basis struct {
 	Need, Len uint8
 	Followers [ranges.MaxCopies - 1]Support
+
+	// Until has the latest that each one's clock may have read when the read began. Beyond
+	// that, the leader's clock may have lost time, and its answer have missed a write that was overdue.
+	Until [ranges.MaxCopies - 1]clock.Time
+}
+
+// untilShift rounds Basis.Until down to about a millisecond on the wire.
+const untilShift = 20
+
+// InTime reports whether a follower's word counts, if its clock had not passed theirs when the read began.
+func (b *Basis) InTime(follower ranges.NodeID, theirs clock.Time) bool {
+	for i := range b.Len {
+		if b.Followers[i].Node == follower {
+			return theirs <= b.Until[i] || mutant.On("asker-ignores-the-clock")
+		}
+	}
+	return false
 }
 
 // All returns the followers.
@@ -102,7 +122,11 @@ func (b *Basis) Met(passes func(follower Support) bool) bool {
 
 // Append appends the encoding of b to to.
 func (b *Basis) Append(to []byte) []byte {
-	return Supports(b.All()).Append(codec.AppendUint(to, b.Need))
+	to = Supports(b.All()).Append(codec.AppendUint(to, b.Need))
+	for _, until := range b.Until[:b.Len] {
+		to = codec.AppendInt(to, until>>untilShift)
+	}
+	return to
 }
 
 // Read makes b what Append has written.
@@ -114,4 +138,7 @@ func (b *Basis) Read(r *codec.Reader) {
 		read = 0
 	}
 	b.Len = uint8(read)
+	for i := range read {
+		b.Until[i] = clock.Time(r.Int()) << untilShift
+	}
 }

@@ -6,6 +6,9 @@
 // those epochs at any moments after the read began. Each of them had then not voted in a later term, unless the leader had released it,
 // which it does only after it has stopped making answers. So no later leader had been elected when the read began.
 //
+// An answer also has a horizon, and misses no write whose deadline is before that. The followers' words bring their clocks, which must
+// show that the read began before the horizon. See liveness.Judged.
+//
 // Either the asker finds that out, from a wire.Basis, or the leader's node does, with a Confirmer. The package does no I/O and reads no clock.
 package confirm
 
@@ -86,7 +89,8 @@ func (b *Basis) Pending(mark clock.Time) bool {
 }
 
 // Name writes b down for an asker that confirms it. It reports false for a joint configuration, and if b is not Current.
-func (b *Basis) Name(named *wire.Basis) bool {
+// horizon must have been taken before the answer was made.
+func (b *Basis) Name(named *wire.Basis, horizon liveness.Judged) bool {
 	voters := 0
 	named.Len = 0
 	for _, r := range b.replicas {
@@ -102,6 +106,7 @@ func (b *Basis) Name(named *wire.Basis) bool {
 		for _, s := range b.supporters {
 			if s.id == r.ID && s.current() && int(named.Len) < len(named.Followers) {
 				named.Followers[named.Len] = wire.Support{Node: r.Node, Epoch: s.epoch}
+				named.Until[named.Len] = s.peer.ClockAt(horizon)
 				named.Len++
 			}
 		}

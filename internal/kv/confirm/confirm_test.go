@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
 )
@@ -89,7 +90,7 @@ func (h *herd) claim(b *Basis) {
 
 func (h *herd) tick(after time.Duration) (hails bool) {
 	h.now = h.now.Add(after)
-	_, hails = h.confirmers[1].Tick(h.now, true)
+	_, hails = h.confirmers[1].Tick(h.now, version.Binary)
 	return hails
 }
 
@@ -194,9 +195,9 @@ func TestHeartbeatsConfirmWhileQuestionsAreSlow(t *testing.T) {
 func TestPeersThatMayNotKnowQuestionsAreAskedByHeartbeats(t *testing.T) {
 	h := newHerd(t, 3)
 	h.claim(h.basis(voter, voter, voter))
-	h.confirmers[1].Tick(h.now, false)
+	h.confirmers[1].Tick(h.now, version.V0_4)
 	h.beat(2 * time.Millisecond)
-	h.confirmers[1].Tick(h.now, false)
+	h.confirmers[1].Tick(h.now, version.V0_4)
 	h.wantReleased(map[int]bool{0: true})
 	if len(h.questions) > 0 {
 		t.Errorf("asked %v", h.questions)
@@ -243,7 +244,7 @@ func TestWhatAnAskerIsTold(t *testing.T) {
 		"too few support": {basis: h.basis(voter, voter, voter).Only(func(ranges.ReplicaID) bool { return false })},
 	} {
 		var named wire.Basis
-		if told := c.basis.Name(&named); told != c.told || told && (named.Need != c.need || named.Len != c.all) {
+		if told := c.basis.Name(&named, 0); told != c.told || told && (named.Need != c.need || named.Len != c.all) {
 			t.Errorf("%s: got %v and %+v", name, told, named)
 		}
 	}

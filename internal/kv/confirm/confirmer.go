@@ -8,7 +8,9 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/minheap"
+	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
 )
@@ -117,6 +119,14 @@ func (c *Confirmer) Mark() clock.Time { return c.peers.Mark() }
 // Given calls liveness.Tracker.Given.
 func (c *Confirmer) Given() *wire.Supports { return c.peers.Given() }
 
+// Horizon calls liveness.Tracker.Horizon.
+func (c *Confirmer) Horizon(now clock.Time) liveness.Judged { return c.peers.Horizon(now) }
+
+// Within reports whether a horizon is still ahead. If not, an answer that was made before it was confirmed must be made again.
+func (c *Confirmer) Within(horizon liveness.Judged, now clock.Time) bool {
+	return c.peers.Judged(now) <= horizon || mutant.On("held-answer-outlives-its-horizon")
+}
+
 // Hold has the claims confirmed or given up. It does not keep the slice. Any goroutine may call it, and a Tick must follow.
 func (c *Confirmer) Hold(holder Holder, claims ...Claim) {
 	c.mu.Lock()
@@ -131,7 +141,7 @@ func (c *Confirmer) Receive(from ranges.NodeID, m *wire.Confirm, now clock.Time)
 	if m.Answer {
 		c.peers.TakeAnswer(from, m, now)
 	} else {
-		c.send(from, wire.Confirm{Boot: m.Boot, Mark: m.Mark, Answer: true, Epoch: c.peers.Given().Of(from)})
+		c.send(from, wire.Confirm{Boot: m.Boot, Mark: m.Mark, Answer: true, Epoch: c.peers.Given().Of(from), Timed: m.Timed, Clock: now})
 	}
 }
 
@@ -141,8 +151,9 @@ func (c *Confirmer) AwaitsHeartbeats() bool { return c.hailing.Load() }
 // Tick releases the claims that are confirmed or have waited too long, and asks the questions that are due. It returns when to call it
 // next at the latest, and whether the Tracker now has heartbeats to send. It must not run beside the Tracker's Receive or Tick.
 //
-// Without mayAsk, which is while a peer may not know wire.KindConfirm, heartbeats are its only questions.
-func (c *Confirmer) Tick(now clock.Time, mayAsk bool) (next clock.Time, hails bool) {
+// While the cluster's version is such that a peer may not know wire.KindConfirm, heartbeats are its only questions.
+func (c *Confirmer) Tick(now clock.Time, cluster version.Version) (next clock.Time, hails bool) {
+	mayAsk := cluster >= version.Confirmations
 	c.ticking.Lock()
 	defer c.ticking.Unlock()
 	c.hails = false
@@ -150,7 +161,7 @@ func (c *Confirmer) Tick(now clock.Time, mayAsk bool) (next clock.Time, hails bo
 	c.busy = slices.DeleteFunc(c.busy, c.hear)
 	next = clock.Never
 	if mayAsk {
-		next = c.ask(now)
+		next = c.ask(now, cluster >= version.TimedConfirmations)
 	}
 	c.held.first, next = c.age(c.held.first, now, HoldFor, next, func(number uint64) { c.held.get(number).release(false) })
 	c.young, next = c.age(max(c.young, c.held.first), now, hailAfter, next, func(number uint64) {
@@ -250,7 +261,7 @@ func (c *Confirmer) hear(l *link) (idle bool) {
 }
 
 // ask sends the questions that are due, and returns when more will be.
-func (c *Confirmer) ask(now clock.Time) (next clock.Time) {
+func (c *Confirmer) ask(now clock.Time, timed bool) (next clock.Time) {
 	next, question := clock.Never, wire.Confirm{}
 	for _, l := range c.busy {
 		switch again := l.asked.Add(askGap); {
@@ -261,6 +272,7 @@ func (c *Confirmer) ask(now clock.Time) (next clock.Time) {
 		default:
 			if question.Mark == 0 {
 				question = c.peers.Question(now)
+				question.Timed = timed
 			}
 			l.asked = question.Mark
 			c.send(l.peer.Node, question)

@@ -33,6 +33,9 @@ func (t *Tracker) TakeAnswer(from ranges.NodeID, answer *wire.Confirm, now clock
 	}
 	p := t.Peer(from)
 	p.answerTook.Store(int64(now.Sub(answer.Mark)))
+	if answer.Timed && answer.Epoch != 0 && answer.Epoch == p.Epoch() && !mutant.On("answer-brings-no-clock") { // Any other may be from another boot of its machine.
+		p.lead.hearAnswer(answer.Clock, now)
+	}
 	for {
 		if old := p.answer.Load(); answer.Mark <= old.Mark || p.answer.CompareAndSwap(old, answer) {
 			return

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/confirm"
 	"github.com/drover-kv/drover/internal/kv/replica/txn"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
@@ -19,6 +20,9 @@ func (h *txnHost) Wake()                      { (*Replica)(h).Wake() }
 func (h *txnHost) RangeEnd(key []byte) string { return h.env.RangeEnd(key) }
 
 func (h *txnHost) Call(req wire.Request, timeout time.Duration, done func(wire.Response)) {
+	if l := h.reader.lease.Load(); l != nil && req.Op == wire.Prepare { // So that the Decide need not wait for its witness.
+		h.lead.asked.confirm((*Replica)(h), confirm.Claim{Basis: &l.Basis, Mark: h.Peers.Mark()})
+	}
 	h.env.Call(req, timeout, done)
 }
 

@@ -340,6 +340,14 @@ func (s *State) Touches(req *wire.Request, now time.Duration) iter.Seq2[[]byte, 
 	}
 }
 
+// OnlyReads reports whether req reads keys through the log, and changes none.
+func OnlyReads(req *wire.Request) bool {
+	if req.Op != wire.Prepare && req.Op != wire.Decide {
+		return req.Op == wire.OrderedGet
+	}
+	return !intent.CommitsElsewhere(req) && !slices.ContainsFunc(intent.PartOf(req.Op, req.Value).Part.Steps, func(step wire.Step) bool { return step.Op != wire.Get })
+}
+
 // Grows reports whether req may add to a range's data, and so needs room on its disks.
 func Grows(req *wire.Request) bool {
 	grows := func(step wire.Step) bool {

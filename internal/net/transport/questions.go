@@ -148,13 +148,13 @@ func (c *Conn) putQuestion() {
 	if c.asked.CompareAndSwap(questionWanted, questionNumbering) {
 		round := c.confirmer.round.Add(1)
 		c.asked.CompareAndSwap(questionNumbering, round) // It fails only if another is wanted.
-		c.out.put(itemSupports, round, maxUnsentBytes, noBody)
+		c.out.put(itemSupports, round, maxUnsentBytes, func(b []byte) []byte { return codec.AppendInt(b, clock.Now()) })
 	}
 }
 
 // takeSupports takes the answer to an itemSupports.
 func (c *Conn) takeSupports(round uint64, r *codec.Reader, now clock.Time) {
-	flags := codec.Uint[uint8](r)
+	flags, lead := codec.Uint[uint8](r), time.Duration(r.Int())
 	if flags&supportsChanged != 0 {
 		c.supports = new(wire.ReadSupports(r, nil))
 	}
@@ -166,7 +166,7 @@ func (c *Conn) takeSupports(round uint64, r *codec.Reader, now clock.Time) {
 		c.crowdedUntil.Store(int64(now.Add(crowdedFor)))
 	}
 	c.answered.Store(round)
-	c.confirmer.hear(c.remote.Node, round, c.supports)
+	c.confirmer.hear(c.remote.Node, round, c.supports, lead)
 }
 
 // takeTentative takes an itemTentative.
@@ -182,13 +182,17 @@ func (c *Conn) takeTentative(id uint64, r *codec.Reader, now clock.Time) {
 		p.waiter.Answered(anotherQuestion)
 		return
 	}
-	claim.round = p.round
+	claim.round, claim.began = p.round, p.sent
 	c.confirmer.take(&claim, &resp, p.waiter, now)
 }
 
 // putSupports answers an itemSupports.
-func (c *servedConn) putSupports(round uint64, frame *requestFrame) {
+func (c *servedConn) putSupports(kind itemKind, round uint64, r *codec.Reader, frame *requestFrame) {
 	var flags uint8
+	var lead time.Duration
+	if kind == itemSupports {
+		lead = leadOver(clock.Time(r.Int()), clock.Now())
+	}
 	if lone := len(c.batch) == 0 && frame.users.Load() == 1; lone && c.port.lone.count(c, frame.arrived) {
 		flags |= supportsCrowded
 	}
@@ -196,11 +200,15 @@ func (c *servedConn) putSupports(round uint64, frame *requestFrame) {
 		c.told, flags = now, flags|supportsChanged
 	}
 	c.answered = true
-	c.out.put(itemSupports, round, math.MaxInt, func(b []byte) []byte {
-		if flags&supportsChanged != 0 {
-			return c.told.Append(codec.AppendUint(b, flags))
+	c.out.put(kind, round, math.MaxInt, func(b []byte) []byte {
+		b = codec.AppendUint(b, flags)
+		if kind == itemSupports {
+			b = codec.AppendInt(b, lead)
 		}
-		return codec.AppendUint(b, flags)
+		if flags&supportsChanged != 0 {
+			b = c.told.Append(b)
+		}
+		return b
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -53,7 +54,7 @@ func startReading(t *testing.T, nodes int) *reading {
 func (r *reading) restOn(need uint8, followers ...ranges.NodeID) {
 	basis := wire.Basis{Need: need, Len: uint8(len(followers))}
 	for i, id := range followers {
-		basis.Followers[i] = wire.Support{Node: id, Epoch: epoch}
+		basis.Followers[i], basis.Until[i] = wire.Support{Node: id, Epoch: epoch}, clock.Never
 	}
 	r.basis.Store(&basis)
 }
@@ -89,6 +90,7 @@ func TestATentativeAnswerNeedsItsFollowersWord(t *testing.T) {
 		"both are in a later epoch":       {both(wire.Support{Node: 1, Epoch: epoch + 1}), confirmedByLeader, atOnce},
 		"both give that epoch to another": {both(wire.Support{Node: 4, Epoch: epoch}), confirmedByLeader, atOnce},
 		"both have gone silent":           {func(r *reading) { r.Pause(2, true); r.Pause(3, true) }, confirmedByLeader, aWhile},
+		"the leader has lost time":        {func(r *reading) { r.basis.Load().Until = [4]clock.Time{} }, confirmedByLeader, atOnce},
 		"the route is old":                {func(r *reading) { r.restOn(1, 4, 5) }, tentative, atOnce},
 		"only the route's followers hold": {func(r *reading) { r.restOn(1, 4, 5); r.Support(4); r.Support(5) }, confirmedByLeader, atOnce},
 		"two of four hold":                {func(r *reading) { r.restOn(2, 2, 3, 4, 5); r.Support(2); r.Support(4) }, tentative, atOnce},

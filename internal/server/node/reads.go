@@ -59,23 +59,25 @@ func (p *readPath) serveReads(reads []submission) {
 	arrival, arrived := wire.Arrival{At: clock.Now(), Mark: p.confirmer.Mark()}, reads[0].arrived
 	held, declined, answered := p.newHeld(), reads[:0], 0
 	var named wire.Basis
+	horizon := p.confirmer.Horizon(arrival.At)
+	held.horizon = horizon
 	for i, s := range reads {
 		if i%len(store.Reads{}) == 0 && i+1 < len(reads) {
 			p.prefetch(reads[i:])
 		}
 		s.call.Request.Arrival = arrival
 		resp, basis, lookup := p.store.Peek(&s.call.Request, buf[:0], arrival.At)
-		switch tentative := lookup != replica.Declined && s.call.TakesBasis() && basis.Name(&named); {
+		switch tentative := lookup != replica.Declined && s.call.TakesBasis() && basis.Name(&named, horizon); {
 		case tentative && lookup == replica.Answered:
 			s.call.AnswerOn(&named, &resp)
 			answered++
 		case !tentative && (lookup == replica.Declined || !basis.Current()):
 			declined = append(declined, s)
 		case lookup == replica.Uncached && (tentative || basis.Confirmed(arrival.Mark)):
-			p.offload(s)
+			p.offload(s, !tentative)
 		case lookup == replica.Uncached:
 			held.addUnread(s, basis)
-		case basis.Confirmed(arrival.Mark): // The range has no other voter.
+		case basis.Confirmed(arrival.Mark) && p.confirmer.Within(horizon, clock.Now()): // The range has no other voter.
 			s.call.Answer(resp)
 			answered++
 		default:
@@ -99,7 +101,8 @@ func (p *readPath) prefetch(reads []submission) {
 
 func (p *readPath) isBulk(s submission) bool { return s.call.Bulky() && p.quota.Pressed() }
 
-func (p *readPath) offload(s submission) {
+// offload has a worker serve s. confirmed says that the followers have spoken since it arrived.
+func (p *readPath) offload(s submission, confirmed bool) {
 	workers := p.readers
 	if p.isBulk(s) {
 		workers = p.bulkReaders
@@ -110,15 +113,15 @@ func (p *readPath) offload(s submission) {
 	}
 	workers.add(func() {
 		if workers == p.readers && p.isBulk(s) {
-			p.offload(s) // While s waited, its connection's answers turned out to be large.
+			p.offload(s, confirmed) // While s waited, its connection's answers turned out to be large.
 		} else {
-			p.fetch(s, workers)
+			p.fetch(s, workers, confirmed)
 		}
 	})
 }
 
 // fetch serves s on one of the workers.
-func (p *readPath) fetch(s submission, workers *pool) {
+func (p *readPath) fetch(s submission, workers *pool, confirmed bool) {
 	req := &s.call.Request
 	if sinceStart()-s.arrived > admission.Horizon && req.Deadline < clock.Now() {
 		p.loop.finish(s, wire.Response{Code: wire.Expired}, (*transport.Call).ReplySoon) // Its client has given up.
@@ -126,6 +129,7 @@ func (p *readPath) fetch(s submission, workers *pool) {
 	}
 	buf := readBuffers.Get().(*[readBufferBytes]byte)
 	defer readBuffers.Put(buf)
+	horizon := p.confirmer.Horizon(clock.Now())
 	resp, basis, lookup, err := p.store.Fetch(req, buf[:0])
 	var named wire.Basis
 	reply := func(on *wire.Basis) {
@@ -139,9 +143,9 @@ func (p *readPath) fetch(s submission, workers *pool) {
 		reply(nil)
 	case lookup == replica.Declined || !basis.Current():
 		p.loop.submit(s)
-	case basis.Confirmed(req.Arrival.Mark):
+	case basis.Confirmed(req.Arrival.Mark) && (confirmed || p.confirmer.Within(horizon, clock.Now())):
 		reply(nil)
-	case s.call.TakesBasis() && basis.Name(&named):
+	case s.call.TakesBasis() && basis.Name(&named, horizon):
 		reply(&named)
 	case sinceStart()-s.arrived < confirm.HoldFor: // The voters have changed, or the connection's answers have turned out to be bulky.
 		held := p.newHeld()

@@ -68,6 +68,7 @@ type cluster struct {
 	digest uint64
 
 	slowSpells []*slowSpell
+	starts     []time.Duration // Of all processes. Each may have a clock that its peers have yet to read.
 }
 
 // A moment is something worth counting, and worth a fault aimed at it.

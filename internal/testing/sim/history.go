@@ -54,7 +54,15 @@ func (c *cluster) checkHistory(lost ...string) {
 	}
 	reads, nextEnds, applied := len(ops), map[string]time.Duration{}, map[*operation]bool{}
 	effects := slices.DeleteFunc(c.ledger.replay(), func(e effect) bool { return unjudged[e.id] })
-	for _, e := range slices.Backward(effects) {
+	overtaken, lastCalls := make([]time.Duration, len(effects)), map[string]time.Duration{}
+	for i, e := range effects {
+		op := writes[e.id]
+		overtaken[i] = lastCalls[string(op.req.Key)]
+		if op.req.Op != wire.OrderedGet {
+			lastCalls[string(op.req.Key)] = max(overtaken[i], op.applied(&e.resp, forever).Call)
+		}
+	}
+	for i, e := range slices.Backward(effects) {
 		op := writes[e.id]
 		switch {
 		case applied[op]:
@@ -67,8 +75,8 @@ func (c *cluster) checkHistory(lost ...string) {
 		if !overwritten {
 			end = c.now
 		}
-		if op.punctual && len(c.slowSpells) == 0 && c.profile.driftPPM <= maxDriftPPM { // After its deadline, every read tells for good.
-			end = min(end, op.start+op.lasts)
+		if op.punctual { // After its deadline, every read tells for good.
+			end = min(end, op.settledBy(overtaken[i]))
 		}
 		write := op.applied(&e.resp, end)
 		nextEnds[write.Key] = write.Return

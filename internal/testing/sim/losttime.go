@@ -57,6 +57,53 @@ func (c *cluster) mostLost(nodes []*node, from, until time.Duration) (lost time.
 	return lost
 }
 
+// settledBy returns by when a punctual write has applied, if it ever does. That is its deadline, whatever time any one node has lost.
+// It is later, by no more than was lost, only if no other clock could show the loss, or up to the call of a write that was logged ahead of it.
+func (op *operation) settledBy(overtaken time.Duration) time.Duration {
+	c, deadline := op.c, op.start+op.lasts
+	latest := deadline
+	for _, n := range c.nodes {
+		end := op.start + n.slowestTime(op.lasts)
+		for _, s := range c.slowSpells { // In order of their beginnings.
+			if s.node == n && s.from <= end && s.until > op.start {
+				end += (min(s.until, c.now) - max(s.from, op.start)) / 1000 * time.Duration(s.ppm) / time.Duration(1_000_000+n.leastGainPPM()) * 1000
+			}
+		}
+		latest = max(latest, end)
+	}
+	losers := 0
+	for _, n := range c.nodes {
+		// Until a peer has seen it, one loss can hide another. That fades as clock.AtMost says.
+		hides := func(s *slowSpell) bool {
+			until := min(s.until, c.now)
+			return s.node == n && s.from <= latest && until+time.Second+32*(until-s.from)/1_000_000*time.Duration(s.ppm) > op.start
+		}
+		if n.leastGainPPM() < -maxDriftPPM || slices.ContainsFunc(c.slowSpells, hides) {
+			losers++
+		}
+	}
+	if op.lone || losers > 1 || slices.ContainsFunc(c.starts, func(at time.Duration) bool { return at <= latest && at+time.Second > op.start }) {
+		return latest
+	}
+	return max(deadline, min(overtaken, latest))
+}
+
+// leastGainPPM returns what n's clock gains outside its slow spells, if that is a loss.
+func (n *node) leastGainPPM() int64 {
+	if n.slewed() {
+		return min(n.rates[0], 0)
+	}
+	return min(n.gainPPM, 0)
+}
+
+// slowestTime returns how long d takes on n's clock outside its slow spells, as far as clients do not allow for that.
+func (n *node) slowestTime(d time.Duration) time.Duration {
+	if ppm := n.leastGainPPM(); ppm < -maxDriftPPM {
+		return time.Duration(float64(d) / (1 + float64(ppm)/1e6))
+	}
+	return d
+}
+
 func (n *node) slowClockBy(ppm int64) (restore func()) {
 	set := func() { n.setClockRate(slices.Min(n.rates)) }
 	if len(n.rates) == 0 {

@@ -4,9 +4,11 @@ import (
 	"iter"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/confirm"
+	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
@@ -15,12 +17,13 @@ import (
 type asker struct {
 	whenSent standing
 	words    map[ranges.NodeID]wire.Supports
+	clocks   map[ranges.NodeID]clock.Time // When it sent the read.
 }
 
 func (c *cluster) newAsker(req *wire.Request) *asker {
-	a := &asker{whenSent: c.standingFor(req), words: map[ranges.NodeID]wire.Supports{}}
+	a := &asker{whenSent: c.standingFor(req), words: map[ranges.NodeID]wire.Supports{}, clocks: map[ranges.NodeID]clock.Time{}}
 	for _, n := range c.nodes {
-		a.words[n.id] = *c.supportsOf(n.id)
+		a.words[n.id], a.clocks[n.id] = *c.supportsOf(n.id), n.Now()
 	}
 	return a
 }
@@ -55,16 +58,24 @@ type servedRead struct {
 	req     *wire.Request
 	by      *asker
 	named   wire.Basis
-	lasting time.Duration // See aside.
+	horizon liveness.Judged // Of its latest answer.
+	heard   bool            // Its followers had spoken before that was made.
+	lasting time.Duration   // See aside.
 	answer  func(wire.Response)
 }
 
-func (r *servedRead) takesBasis(b *confirm.Basis) bool { return r.by != nil && b.Name(&r.named) }
+func (r *servedRead) takesBasis(b *confirm.Basis) bool {
+	return r.by != nil && b.Name(&r.named, r.horizon)
+}
+
+func (r *servedRead) withinHorizon() bool {
+	return r.heard || r.store.Confirmer().Within(r.horizon, r.Now())
+}
 
 // answerTentatively also does the asker's part.
 func (r *servedRead) answerTentatively(resp wire.Response) {
 	confirms := func(f wire.Support) bool {
-		return r.by.words[f.Node].Confirm(r.id, f.Epoch) || r.c.supportsOf(f.Node).Confirm(r.id, f.Epoch)
+		return (r.by.words[f.Node].Confirm(r.id, f.Epoch) || r.c.supportsOf(f.Node).Confirm(r.id, f.Epoch)) && r.named.InTime(f.Node, r.by.clocks[f.Node])
 	}
 	if r.named.Met(confirms) {
 		r.c.count("asker-confirms")
@@ -86,6 +97,7 @@ func (r *servedRead) peek() {
 		basis  *confirm.Basis
 		lookup replica.Lookup
 	)
+	r.horizon = r.store.Confirmer().Horizon(r.req.Arrival.At)
 	r.aside(func() { resp, basis, lookup = r.store.Peek(r.req, make([]byte, 0, 1024), r.req.Arrival.At) }, func(overtaken bool) {
 		switch {
 		case lookup == replica.Declined || !basis.Current():
@@ -97,7 +109,13 @@ func (r *servedRead) peek() {
 		case lookup == replica.Uncached:
 			r.hold(basis, r.fetch)
 		default:
-			r.hold(basis, func() { r.answer(resp) })
+			r.hold(basis, func() {
+				if r.store.Confirmer().Within(r.horizon, r.Now()) {
+					r.answer(resp)
+				} else {
+					r.fetch()
+				}
+			})
 		}
 	})
 }
@@ -109,12 +127,13 @@ func (r *servedRead) fetch() {
 		lookup replica.Lookup
 		err    error
 	)
+	r.horizon = r.store.Confirmer().Horizon(r.Now())
 	r.aside(func() { resp, basis, lookup, err = r.store.Fetch(r.req, nil) }, func(overtaken bool) {
 		switch {
 		case r.failed(err):
 		case lookup == replica.Declined || !basis.Current():
 			r.decline(overtaken)
-		case basis.Confirmed(r.req.Arrival.Mark):
+		case basis.Confirmed(r.req.Arrival.Mark) && r.withinHorizon():
 			r.answer(resp)
 		case r.takesBasis(basis):
 			r.answerTentatively(resp)
@@ -137,6 +156,7 @@ func (r *servedRead) hold(basis *confirm.Basis, then func()) {
 		r.later(func() {
 			if confirmed {
 				r.c.count("held-read")
+				r.heard = true
 				then()
 			} else {
 				r.c.count("held-read-given-up")

@@ -66,14 +66,17 @@ func (s *script) informedClient(keys ...[]byte) *client {
 	return cl
 }
 
-// transacting takes "&", "at=", "retrying=" and "first-delayed=" as a request does.
+// transacting takes "&", "at=", "retrying=", "deadline=", "same-client" and "first-delayed=" as a request does.
 func transacting(way txncheck.Way) func(*script, args) {
 	return func(s *script, a args) {
 		record, done := txncheck.Record{Transaction: s.transaction(a)}, false
 		cl := s.informedClient(slices.Collect(record.Keys())...)
+		if slices.Contains(a.words, "same-client") {
+			cl = s.lastClient
+		}
 		cl.only, cl.firstDelay = nodeNamed(a.named["at"]), duration(cmp.Or(a.named["first-delayed"], "0"))
-		cl.ofPort = slices.Contains(a.words, "of-port")
-		cl.transact(&record, way, duration(cmp.Or(a.named["retrying"], answerWithin.String())), func() {
+		cl.ofPort, cl.punctual = slices.Contains(a.words, "of-port"), a.named["deadline"] != ""
+		cl.transact(&record, way, duration(cmp.Or(a.named["deadline"], a.named["retrying"], answerWithin.String())), func() {
 			done = true
 			line := [...]string{txncheck.Unknown: "unknown", txncheck.Applied: "ok", txncheck.NotApplied: "not applied"}[record.Fate]
 			for i, o := range record.Outcomes {
