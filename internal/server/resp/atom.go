@@ -15,26 +15,18 @@ import (
 )
 
 // An atom is the state of a command that takes several keys at one instant: MSET, MGET and the like, EXEC, WATCH, or a program.
-//
-// No one key queue can order it. So the reader waits for the earlier commands on its keys before it starts one, and for an atom before
-// it starts a later command on them. One that may write still has a part, in the queue of its first key, which sees to it that an UNKNOWN gets decided.
 type atom struct {
 	keys    [][]byte
-	anyKey  bool       // It has a script that declares none, and so counts as having all.
 	members []*command // The commands whose outcomes it brings, in order. Their parts are never sent.
 	isExec  bool       // Its reply is an array of theirs.
 	call    queued     // Of a program that has yet to be made into a request.
 	from    sender     // If that is a plain read of a collection.
 	watches []*watch   // Those that a WATCH begins.
 
-	packed []*verb // Those of the commands that it carries out together. See pack.
-
 	publishes  bool // It is a PUBLISH, whose key no client may name.
 	mayPublish bool // It is a program with that, or with a script.
 	hidesNil   bool // Nil is no reply: it is a pack, or a run of a command that blocks.
 	woken      bool // It is such a run, and not the first.
-
-	keyQueue *router.KeyQueue // Of its part.
 }
 
 // newAtom returns the command that takes the steps of all members together, if the conditions hold.
@@ -172,7 +164,7 @@ func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
 }
 
 // startReading starts an atom that has no part. It must be called without the lock.
-func (p *pipeline) startReading(c *command, valueBytes int) {
+func (p *pipeline) startReading(c *command) {
 	if c.atom.watches != nil {
 		go p.beginWatches(c)
 		return
@@ -180,7 +172,7 @@ func (p *pipeline) startReading(c *command, valueBytes int) {
 		go p.readCollection(c)
 		return
 	}
-	read := &together.Read{Steps: stepsOf(c.atom.members), ValueBytes: valueBytes}
+	read := &together.Read{Steps: stepsOf(c.atom.members), ValueBytes: p.values.Most(firstForecastBytes)}
 	read.Start = func(req wire.Request, done func(wire.Response, error)) {
 		req.Options.Flags |= wire.PastGate
 		p.server.Backend.StartFor(p.party(), req, c.timeLeft(), done)
@@ -222,96 +214,4 @@ func (p *pipeline) beginWatches(c *command) {
 	}
 	p.mu.Lock()
 	p.requestEnded(c)
-}
-
-// atoms are a connection's atoms that are unfinished or undecided. The pipeline's lock guards them.
-type atoms struct {
-	list  []*command
-	byKey map[string]*command
-}
-
-func (as *atoms) add(c *command) {
-	if as.byKey == nil {
-		as.byKey = map[string]*command{}
-	}
-	as.list = append(as.list, c)
-	for _, key := range c.atom.keys {
-		as.byKey[codec.View(key)] = c
-	}
-}
-
-// sweep forgets those that are over.
-func (as *atoms) sweep() {
-	as.list = slices.DeleteFunc(as.list, func(c *command) bool {
-		if !c.finished || c.undecided() && c.atom.keyQueue != nil && c.atom.keyQueue.Undecided() {
-			return false
-		}
-		for _, key := range c.atom.keys {
-			delete(as.byKey, string(key))
-		}
-		return true
-	})
-	if len(as.list) == 0 && len(as.byKey) == 0 {
-		as.byKey = nil // A map keeps its room.
-	}
-}
-
-// touching returns one that shares a key with c, or nil.
-func (as *atoms) touching(c *command) (found *command) {
-	if len(as.list) == 0 {
-		return nil
-	} else if as.list[0].atom.anyKey || c.hasAnyKey() { // Such a one is never listed beside another.
-		return as.list[0]
-	} else if c.scan == nil {
-		c.hasKey(func(key []byte) bool { found = as.byKey[string(key)]; return found != nil })
-	} else if i := slices.IndexFunc(as.list, func(a *command) bool { return a.touches(c.scan) }); i >= 0 {
-		found = as.list[i]
-	}
-	return found
-}
-
-// awaitTurn waits until c is not in the way of an atom, nor one in c's. It is for the reader, which must not hold the lock.
-func (p *pipeline) awaitTurn(c *command) {
-	p.await(func() bool {
-		earlier := p.atoms.touching(c)
-		if earlier != nil && earlier.finished {
-			p.atoms.sweep()
-			earlier = p.atoms.touching(c)
-		}
-		switch {
-		case earlier != nil && earlier.finished:
-			c.fail(tryAgain, behindFailedWrite) // It could still overtake c.
-			return true
-		case earlier != nil:
-			earlier.awaited = true
-			return false
-		}
-		return c.atom == nil && c.shape != deletion || !p.inUse(c)
-	})
-}
-
-// inUse reports whether an unfinished command that is no atom shares a key with c.
-func (p *pipeline) inUse(c *command) bool {
-	if c.scan != nil || c.atom.anyKey {
-		return p.first != nil
-	}
-	return p.keys.count > 0 && c.hasKey(func(key []byte) bool { k, _ := p.keys.find(key); return k != nil && k.unfinished > 0 }) ||
-		slices.ContainsFunc(p.scans, func(earlier *command) bool { return c.touches(earlier.scan) })
-}
-
-// await has the reader wait until ready holds, which it calls under the lock.
-func (p *pipeline) await(ready func() bool) {
-	p.mu.Lock()
-	atOnce := ready()
-	p.mu.Unlock()
-	if atOnce {
-		return
-	}
-	p.pause()
-	defer p.resume()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for !ready() {
-		p.room.Wait()
-	}
 }

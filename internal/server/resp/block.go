@@ -34,7 +34,6 @@ const (
 // block carries out a command that may wait. Each run goes through the pipeline, which writes its reply unless that is nil.
 func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 	p, began := c.pipe, time.Now()
-	p.await(func() bool { return p.first == nil })
 	if err := wait.Pin(c.readKey); err != nil {
 		return refusing(tryAgain + " " + router.Reason(err))
 	}
@@ -43,7 +42,6 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		bytes += claimBytes + len(key)
 	}
 	if !p.reserve(bytes, true) {
-		c.dropKeysOf(cmd.atom.call)
 		return refusing(string(errNoMemory))
 	}
 	c.reserved += bytes
@@ -68,11 +66,9 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 			}
 		}
 		if err != nil && !c.mustUnblock() {
-			c.dropKeysOf(cmd.atom.call)
 			return refusing(tryAgain + " " + router.Reason(err))
 		}
 		if _, unread := p.input(); unread >= fullSocketBytes && wait.Takes() && !c.mustUnblock() {
-			c.dropKeysOf(cmd.atom.call)
 			return refusing(tryAgain + " so much is sent behind this command that the node cannot tell whether its client has left")
 		}
 		if last := c.runBlocked(cmd); last != nil {

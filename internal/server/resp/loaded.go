@@ -61,7 +61,7 @@ func (c *conn) askSystem(req wire.Request, wait time.Duration) (wire.Response, e
 
 // callSystem makes a request for the command that is being read. The node may stand still between any two of those.
 func (c *conn) callSystem(req wire.Request, wait time.Duration) (wire.Response, error) {
-	if req.Op.Writes() && c.pipe.readerOutwaited() {
+	if req.Op.Writes() && c.pipe.outwaited(c.pipe.offset.Load()) {
 		return wire.Response{}, errBehindPause
 	}
 	return c.server.callSystem(c.pipe.party(), req, wait)
@@ -217,9 +217,9 @@ func (c *conn) script(args [][]byte) *command {
 }
 
 func (c *conn) replyToScript(args [][]byte) ([]byte, error) {
-	switch {
-	case c.access == ReadWrite && (is(args[0], "LOAD") || is(args[0], "FLUSH")) && c.pipe.readerOutwaited():
-		return nil, errBehindPause
+	switch why := c.pipe.readerRefusal(); {
+	case c.access == ReadWrite && (is(args[0], "LOAD") || is(args[0], "FLUSH")) && why != "":
+		return nil, refusal(tryAgain + " " + why)
 	case is(args[0], "LOAD") && len(args) == 2:
 		s, name, err := scripts.load(args[1], c.await)
 		if err == nil && c.access == ReadWrite {

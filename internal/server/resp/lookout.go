@@ -26,7 +26,7 @@ const (
 //
 // Invariant: while the pipeline has a command, a look is due, or its client has given up. The tests' checkInvariants checks it.
 type lookout struct {
-	since clock.Time // When the pipeline's first command became that.
+	since clock.Time // When the latest command had its turn.
 	timer *time.Timer
 	due   bool
 
@@ -35,6 +35,7 @@ type lookout struct {
 
 // lookLater keeps the invariant. It sets a timer at most twice a second, however many commands succeed. The lock must be held.
 func (p *pipeline) lookLater() {
+	p.lookout.since = p.now
 	switch l := &p.lookout; {
 	case l.due:
 	case l.timer == nil:
@@ -48,8 +49,8 @@ func (p *pipeline) lookLater() {
 func (p *pipeline) look() {
 	p.mu.Lock()
 	l := &p.lookout
-	gaveUp := p.first != nil && p.gaveUp(clock.Now().Sub(l.since))
-	l.due = p.first != nil && !gaveUp
+	gaveUp := p.current != nil && p.gaveUp(clock.Now().Sub(l.since))
+	l.due = p.current != nil && !gaveUp
 	if l.due {
 		l.timer.Reset(max(l.since.Add(leastTimeout).Sub(clock.Now()), lookInterval))
 	}

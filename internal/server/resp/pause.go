@@ -138,12 +138,9 @@ func (p *pipeline) atBreak() {
 	}
 }
 
-// outwaited reports whether a write must not begin, because its client has given up during a pause, or its close may be held up.
-func (p *pipeline) outwaited(c *command) bool {
+// outwaited reports whether a write that begins at a byte of the input must not be carried out, because its client has given up during a pause, or its close may be held up.
+func (p *pipeline) outwaited(offset uint64) bool {
 	p.server.pauses.catchUp()
 	w := p.wait.Load()
-	return w != nil && c.offset < w.arrived && (w.arrived == untilBreak || p.tcp.PeerClosed())
+	return w != nil && offset < w.arrived && (w.arrived == untilBreak || p.tcp.PeerClosed())
 }
-
-// readerOutwaited is outwaited for a command that the reader carries out before it submits the reply.
-func (p *pipeline) readerOutwaited() bool { return p.outwaited(&command{offset: p.offset.Load()}) }

@@ -29,8 +29,6 @@ type scan struct {
 	read  int      // Keys so far.
 	items int      // Strings in pages.
 	pages [][]byte // Encoded.
-
-	overlaps
 }
 
 func (s *scan) covers(key []byte) bool {

@@ -1,8 +1,8 @@
 // Package resp is the Redis frontend: it serves RESP2 and RESP3, and carries out each command
 // through the router, wherever its keys are.
 //
-// Commands of one connection run concurrently. Those on one key go through a router.KeyQueue,
-// and so take effect in the order sent. Replies go out in order. An error that
+// A connection's commands take effect in the order sent, whatever their keys: see pipeline.
+// An error that
 // starts with UNKNOWN means that the command may have been applied; any other means
 // that none of it was, or will be, unless a script has raised it. quirks.go has two exceptions to that spelling.
 //

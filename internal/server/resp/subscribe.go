@@ -117,7 +117,6 @@ func changingSubscriptions(verb string) func(*conn, [][]byte) *command {
 			}
 			bytes += subscriptionBytes + len(name)
 		}
-		c.pipe.await(func() bool { return c.pipe.first == nil })
 		if c.subscriber == nil {
 			c.subscriber = &subscriber{pipe: c.pipe, raw: c.raw, names: [2]map[string]struct{}{{}, {}}}
 			c.updateSubscriber()

@@ -49,16 +49,7 @@ type groupKey struct {
 }
 
 func (t *tally) add(c *command, observe func(Replies)) {
-	if !c.isPack() {
-		t.addAs(c.verb, c, observe)
-		return
-	}
-	for _, v := range c.atom.packed[:c.replies()] {
-		t.addAs(v, c, observe)
-	}
-}
-
-func (t *tally) addAs(v *verb, c *command, observe func(Replies)) {
+	v := c.verb
 	key := groupKey{verb: v, readAt: c.readAt, failed: c.failed}
 	switch {
 	case v == nil && c.failed == "":

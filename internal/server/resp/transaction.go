@@ -122,17 +122,13 @@ func (c *conn) exec([][]byte) *command {
 	case t == nil:
 		return refusing("ERR EXEC without MULTI")
 	case t.refusal != "":
-		cmd := refusing(t.refusal)
-		if cmd.refusedForNow() { // Its keys have been forgotten, and later commands must not pass it on those.
-			c.pipe.barAll()
-		}
-		return cmd
+		return refusing(t.refusal)
 	case c.otherDB:
 		return refusing("EXECABORT " + errOtherDB)
 	case !c.server.joined():
-		return withoutCluster(c.commandOf(t, nil))
+		return refusing(errNoCluster)
 	}
-	cmd := c.commandOf(t, c.pipe.conditionsOf(watches))
+	cmd := c.commandOf(t, conditionsOf(watches))
 	cmd.likeConflict = len(watches) > 0 && c.quirk&^c.ruledOut == execOfPhpredis
 	return cmd
 }
@@ -152,7 +148,6 @@ func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
 		if sources > wire.MaxTransactionBytes {
 			return refusing(errLongTransaction)
 		} else if members[i].failed == tryAgain {
-			c.dropKeysOf(t.queued...)
 			return members[i]
 		} else if members[i].failed == noPerm {
 			return refusing(members[i].errorText() + "; the transaction is discarded")
@@ -176,7 +171,6 @@ func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
 // A watch is a key that EXEC must find untouched. The pipeline's lock guards it until its WATCH has finished.
 type watch struct {
 	key     []byte
-	by      *command
 	number  int64 // For wire.Untouched. It stays zero, which never holds, if the WATCH has failed.
 	present bool
 }
@@ -205,7 +199,7 @@ func (c *conn) watch(keys [][]byte) *command {
 		return cmd
 	}
 	for _, key := range keys {
-		cmd.atom.watches = append(cmd.atom.watches, &watch{key: key, by: cmd})
+		cmd.atom.watches = append(cmd.atom.watches, &watch{key: key})
 	}
 	c.watches, c.watchedBytes, c.reserved = append(c.watches, cmd.atom.watches...), c.watchedBytes+c.reserved, 0
 	return cmd
@@ -227,7 +221,7 @@ func (c *conn) dropRepeats(keys [][]byte) [][]byte {
 
 // spoilWatch follows a WATCH that is refused for any reason. It has the next EXEC fail too, since its client may not look at the reply.
 func (c *conn) spoilWatch() {
-	c.watches = []*watch{{by: &command{finished: true}}}
+	c.watches = []*watch{{}}
 }
 
 func (c *conn) unwatch([][]byte) *command {
@@ -235,10 +229,9 @@ func (c *conn) unwatch([][]byte) *command {
 	return ok()
 }
 
-// conditionsOf waits until the watches have begun, and returns what EXEC must test. Expiry too counts as a change.
-func (p *pipeline) conditionsOf(watches []*watch) (conditions []wire.Condition) {
+// conditionsOf returns what EXEC must test. Expiry too counts as a change.
+func conditionsOf(watches []*watch) (conditions []wire.Condition) {
 	for _, w := range watches {
-		p.await(func() bool { return w.by.finished })
 		conditions = append(conditions, wire.Condition{Test: wire.Untouched, Key: w.key, Number: w.number})
 		if w.present {
 			conditions = append(conditions, wire.Condition{Test: wire.Present, Key: w.key})
