@@ -39,4 +39,7 @@ func (g *Guess) Usual(first int) int { return int(g.usual.Load()) + g.left(first
 // Most returns a falling maximum, which suits room that must suffice. It begins at first.
 func (g *Guess) Most(first int) int { return max(int(g.most.Load()), g.left(first)) }
 
+// Known reports whether it has seen any value.
+func (g *Guess) Known() bool { return g.known.Load() != 0 }
+
 func (g *Guess) left(first int) int { return int(int64(first) * int64(whole-g.known.Load()) / whole) }

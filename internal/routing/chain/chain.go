@@ -10,6 +10,8 @@
 //
 // A write that destroys a value and returns it is made again, with all behind it, if that is too long: see oldvalue.go.
 //
+// The router's chains have one command. Nodes of 0.5.0 send longer ones, which the simulator therefore drives too.
+//
 // The driver's duties are these:
 //   - Push commands, and Send whatever Next offers, all to the one range that Aim named.
 //   - Pass every answer to Hear, and then take the commands that have ended from Collect.
@@ -83,7 +85,7 @@ func (ch *Chain) Pinned() bool {
 // NeedsStamp reports whether the head would take a new stamp if it were sent to a range.
 func (ch *Chain) NeedsStamp(to ranges.RangeID) bool {
 	head := ch.head
-	return ch.wouldLink(head) && !head.Held.Load() && (head.open == 0 || to != ch.home)
+	return ch.wouldLink(head) && (head.open == 0 || to != ch.home)
 }
 
 // SetStamp gives the stamp for links that are first sent from now on.
@@ -92,7 +94,7 @@ func (ch *Chain) SetStamp(stamp time.Duration) { ch.offered = stamp }
 // NeedsRoute reports whether the head may be sent, and nothing is in flight that would answer it.
 func (ch *Chain) NeedsRoute() bool {
 	head := ch.head
-	return head != nil && (head.failed || head.stage == waiting && !head.Held.Load())
+	return head != nil && (head.failed || head.stage == waiting)
 }
 
 // Push adds a command behind the others.
@@ -115,7 +117,7 @@ func (ch *Chain) Push(c *Command) {
 // canServe reports whether c's answer will do for the command right behind it. Both must be
 // reads, and the later one must have come before c was sent, or the answer could be stale.
 func (c *Command) canServe(later *Command) bool {
-	return c.Op == wire.Get && later.Op == wire.Get && c.Options == later.Options && !later.Held.Load() &&
+	return c.Op == wire.Get && later.Op == wire.Get && c.Options == later.Options &&
 		(c.stage == waiting || later.Arrival != 0 && later.Arrival == c.Arrival)
 }
 
@@ -149,7 +151,7 @@ func (ch *Chain) Next() *Command {
 		ch.unsent = ch.unsent.next
 	}
 	switch c := ch.unsent; {
-	case c == nil, c.Held.Load():
+	case c == nil:
 	case ch.failures > 0: // Nothing would apply behind the gap.
 	case c.stage != waiting, c == ch.head:
 		return c

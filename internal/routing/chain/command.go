@@ -2,7 +2,6 @@ package chain
 
 import (
 	"iter"
-	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -22,15 +21,12 @@ type Keeper interface {
 }
 
 // A Command is one read or write of a chain's key. Its owner sets the exported fields,
-// pushes it once, and then leaves all but Held alone until it has ended. The chain may change Options.Room, Options.Seen and a Commit's Delta.
+// pushes it once, and then leaves it alone until it has ended. The chain may change Options.Room, Options.Seen and a Commit's Delta.
 type Command struct {
 	Key, Value, Expected []byte // As in wire.Request.
 	Delta                int64
 	Options              wire.Options
 	Op                   wire.Op // Any but wire.Scan and wire.OrderedGet.
-
-	// Held keeps the command, and all behind it, from being sent. It may only be cleared.
-	Held atomic.Bool
 
 	// Arrival, unless it is zero, is equal for commands that had all come from their
 	// client before any of them was pushed.
@@ -88,9 +84,6 @@ func (c *Command) restart() {
 	c.stage, c.answered, c.failed, c.void, c.open, c.moved = waiting, false, false, c.attempts, 0, false
 }
 
-// Waiting reports whether c has yet to be sent.
-func (c *Command) Waiting() bool { return c.stage == waiting }
-
 // Stamp returns the wire.Request.Stamp of those attempts.
 func (c *Command) Stamp() time.Duration { return c.stamp }
 
@@ -125,16 +118,6 @@ type Ended struct{ first, last *Command }
 
 // Any reports whether there are some.
 func (e Ended) Any() bool { return e.first != nil }
-
-// Awaited reports whether any of them has a receiver.
-func (e Ended) Awaited() bool {
-	for c := e.first; c != nil; c = c.next {
-		if c.To != nil {
-			return true
-		}
-	}
-	return false
-}
 
 // All yields the commands in the order in which they were pushed.
 func (e Ended) All() iter.Seq[*Command] {

@@ -3,6 +3,7 @@ package router
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
@@ -44,10 +45,10 @@ func TestWritesThatReturnOldValuesPayForThem(t *testing.T) {
 		waited := 0
 		for range 100 {
 			ended.Add(1)
-			cmd := alone(getDel, func(wire.Response, error) { ended.Done() })
+			cmd := command(getDel, time.Minute, func(wire.Response, error) { ended.Done() })
 			cmd.Options = getDel.Options
 			r.Push(cmd, clock.Now())
-			if chained := cmd.KeyQueue.current.Load(); chained != nil && waitsForCredit(&chained.call) {
+			if chained := cmd.call.Load(); chained != nil && waitsForCredit(&chained.call) {
 				waited++
 			}
 		}

@@ -2,10 +2,8 @@ package router
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
@@ -15,18 +13,14 @@ type creditWait struct {
 	party    admission.Party // For which the call is made.
 	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
-	again    bool            // It is joining that queue again, and the same wait goes on.
 	urgent   bool            // The call was undecided when it last asked for credit.
 }
 
 // claim estimates the work that the call's request makes. The call must have a home.
 func (c *call) claim() admission.Claim {
 	answer := c.home.answerBytes(&c.req) + c.router.oldValueBytes(&c.req)
-	if c.req.Op == wire.Get && c.chained != nil {
-		answer = max(answer, int(c.chained.answerBytes))
-	}
 	claim := admission.ClaimOf(c.credit.party, &c.req, answer)
-	claim.Flow = admission.FlowOf(c.credit.party, c.home.id) // A key queue's request names no range until it is sent.
+	claim.Flow = admission.FlowOf(c.credit.party, c.home.id) // A Command's request names no range until it is sent.
 	if c.credit.urgent {
 		claim.Flow = claim.Flow.Urgent()
 	}
@@ -36,8 +30,8 @@ func (c *call) claim() admission.Claim {
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
 // applied waits ahead of the others and is never refused, since its caller must learn the outcome. Unlocks.
 func (c *call) sendWithCredit(t target) {
-	admitted, again := c.credit.admitted == t.conn, c.credit.again
-	c.credit.admitted, c.credit.again, c.credit.urgent = nil, false, c.mayApply()
+	admitted := c.credit.admitted == t.conn
+	c.credit.admitted, c.credit.urgent = nil, c.mayApply()
 	if admitted {
 		c.send(t)
 		return
@@ -53,14 +47,9 @@ func (c *call) sendWithCredit(t target) {
 	case !c.mayApply():
 		c.lastErr = errNoCredit
 		c.home.noteOverload()
-		if c.home.unavailable.Load() {
-			c.releaseCaller()
-		}
 		c.leaveRange() // Otherwise the range would see a session for each call that has waited.
 	}
-	if !again {
-		c.credit.since = clock.Now()
-	}
+	c.credit.since = clock.Now()
 	c.mu.Unlock()
 }
 
@@ -71,7 +60,6 @@ func (c *call) Admitted(conn *transport.Conn) {
 		return
 	}
 	now := clock.Now()
-	c.followPipeline()
 	if c.req.Op.Writes() && !c.mayApply() && c.until.Sub(now) < now.Sub(c.credit.since) {
 		c.lastErr = errNoCredit
 		c.fail(context.DeadlineExceeded)
@@ -81,70 +69,13 @@ func (c *call) Admitted(conn *transport.Conn) {
 	c.attempt()
 }
 
-// Refused implements transport.Applicant. A command that waits behind others of its pipeline queues again,
-// since it would have been no worse off unread.
+// Refused implements transport.Applicant. A Command queues again while it has the time.
 func (c *call) Refused() {
 	switch {
 	case !c.lock():
-	case c.followPipeline():
-		c.credit.again = true
-		c.attempt()
 	case c.chained != nil && c.until.Sub(clock.Now()) > 3*admission.MaxWait:
 		c.attempt()
 	default:
 		c.fail(ErrOverloaded)
 	}
-}
-
-// followPipeline gives a command that waits for credit its time anew, if an earlier one has succeeded meanwhile.
-// It reports whether any is still open.
-func (c *call) followPipeline() (behind bool) {
-	if c.chained == nil || c.mayApply() {
-		return false
-	}
-	head := c.chained.chain.Head()
-	pipeline, ok := head.To.(Pipelined)
-	if !ok || !head.Waiting() {
-		return false
-	}
-	behind, progress := pipeline.Behind()
-	if c.credit.since < progress && progress <= c.until { // A later answer has waited out a pause of this process.
-		head.Deadline = max(head.Deadline, progress.Add(c.chained.timeout))
-		c.until, c.credit.since = head.Deadline, progress
-	}
-	return behind
-}
-
-// backpressure makes the caller who pushed to an empty KeyQueue wait until that call is sent. The
-// call may first wait for a route, a dial or a ping, and only then for credit. A caller that went
-// on meanwhile would put its whole pipeline in the queue for credit at once, and see it refused.
-//
-// The caller is also let go when the call meets trouble, which must not delay other ranges.
-// The call's lock guards these fields.
-type backpressure struct {
-	released atomic.Bool   // It may be read without the lock.
-	over     chan struct{} // Closed on release. Nil unless the caller waits.
-}
-
-// releaseCaller lets the caller who started the call's key queue go on. The lock must be held.
-func (c *call) releaseCaller() {
-	if c.chained == nil || c.chained.backpressure.released.Load() {
-		return
-	}
-	c.chained.backpressure.released.Store(true)
-	if over := c.chained.backpressure.over; over != nil {
-		close(over)
-	}
-}
-
-// callerWait returns nil, or a channel that releaseCaller closes.
-func (c *chainCall) callerWait() <-chan struct{} {
-	if c.backpressure.released.Load() || !c.lock() {
-		return nil
-	}
-	defer c.mu.Unlock()
-	if !c.backpressure.released.Load() {
-		c.backpressure.over = make(chan struct{})
-	}
-	return c.backpressure.over
 }

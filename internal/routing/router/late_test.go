@@ -1,9 +1,7 @@
 package router
 
 import (
-	"context"
 	"errors"
-	"sync"
 	"testing"
 	"time"
 
@@ -71,109 +69,6 @@ func TestWriteIsNotSentAfterItsDeadline(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-}
-
-// A range without a majority holds each attempt before it refuses it, so one is in flight at the deadline.
-func TestAWriteBehindAnUndecidedOneIsRefusedWhileTheRangeIsSilent(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		for _, script := range [][]string{{"i", "refused"}, {"ri", "refused", "refused"}} {
-			c, r := start(t, 3)
-			mustDo(t, r, increment("k"))
-			back, arrived := make(chan struct{}), make(chan struct{})
-			arrive := sync.OnceFunc(func() { close(arrived) })
-			c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-				arrive()
-				go func() {
-					<-back
-					call.Reply(wire.Response{Code: wire.Unavailable})
-				}()
-				return true
-			})
-			keyQueue := new(KeyQueue)
-			giveUpOnceSent := func() {
-				for sent := false; !sent; time.Sleep(time.Millisecond) {
-					call := keyQueue.lock()
-					sent = call.mayApply()
-					if sent {
-						call.fail(context.DeadlineExceeded) // As its alarm would.
-					} else {
-						call.mu.Unlock()
-					}
-				}
-			}
-			wait := pipeline(r, keyQueue, time.Minute, "i")
-			<-arrived // Or it could reach the range once that is back, and apply.
-			giveUpOnceSent()
-			wantOutcomes(t, wait(), "unknown")
-
-			wait = pipeline(r, keyQueue, time.Minute, script[0])
-			giveUpOnceSent()
-			wantOutcomes(t, wait(), script[1:]...)
-
-			c.Intercept(nil)
-			close(back)
-			wantOutcomes(t, pipeline(r, keyQueue, time.Minute, "ir")(), "2", "=2")
-		}
-	})
-}
-
-func TestTheDecidingReadGivesAWriteNoMoreTime(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		wantNoMoreTimeBehindAnUndecidedWrite(t, false)
-	})
-}
-
-// A read of a long value that is sent again after it has applied is told that the value is lost, and starts afresh.
-func TestTheDecidingReadGivesNoMoreTimeIfItsValueIsLost(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		wantNoMoreTimeBehindAnUndecidedWrite(t, true)
-	})
-}
-
-func wantNoMoreTimeBehindAnUndecidedWrite(t *testing.T, valueLost bool) {
-	c, r := start(t, 3)
-	mustDo(t, r, increment("k"))
-	writes, reads := make(chan struct{}), make(chan struct{})
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
-		held := writes
-		if call.Request.Op != wire.Increment {
-			held = reads
-		}
-		go func() {
-			<-held
-			resp := serve()
-			if valueLost && call.Request.Op == wire.OrderedGet {
-				resp = wire.Response{Code: wire.ValueLost}
-			}
-			call.Reply(resp)
-		}()
-		return true
-	})
-	keyQueue := new(KeyQueue)
-	lockOnceSent := func() *chainCall {
-		for ; ; time.Sleep(time.Millisecond) {
-			call := keyQueue.lock()
-			if head := call.chain.Head(); head.Op.Writes() && call.chain.Pinned() {
-				return call
-			}
-			call.mu.Unlock()
-		}
-	}
-	wait := pipeline(r, keyQueue, time.Minute, "i")
-	lockOnceSent().fail(context.DeadlineExceeded)
-	wantOutcomes(t, wait(), "unknown")
-
-	wait = pipeline(r, keyQueue, time.Minute, "i")
-	due := clock.Now().Add(time.Minute)
-	time.Sleep(10 * time.Millisecond)
-	close(reads)
-	call := lockOnceSent()
-	if late := call.chain.Head().Deadline.Sub(due); late > 0 {
-		t.Errorf("the write got %v more", late)
-	}
-	call.mu.Unlock()
-	close(writes)
-	wait()
 }
 
 // A range holds each attempt before it refuses it.

@@ -37,7 +37,7 @@ func TestATransactionWhoseAnswerIsLostRunsAgainOnlyIfItChangesNothing(t *testing
 	})
 }
 
-func TestAKeyQueueThatWakesPastItsDeadlineHearsTheAnswerThatWaits(t *testing.T) {
+func TestACommandThatWakesPastItsDeadlineHearsTheAnswerThatWaits(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		for delay, want := range map[time.Duration]string{time.Millisecond: "1", time.Second / 4: "unknown"} {
 			c, r := start(t, 3)
@@ -48,16 +48,16 @@ func TestAKeyQueueThatWakesPastItsDeadlineHearsTheAnswerThatWaits(t *testing.T) 
 				<-answer
 				return false
 			})
-			keyQueue := new(KeyQueue)
-			outcomes := pipeline(r, keyQueue, grain, "i")
+			cmd, wait := pushIncrement(r, grain)
 			<-came
-			call := keyQueue.lock()
+			call := cmd.call.Load()
+			call.lock()
 			call.until = clock.Now().Add(-time.Second)
 			call.alarm.timer.Reset(0)
 			call.mu.Unlock()
 			time.Sleep(delay)
 			close(answer)
-			wantOutcomes(t, outcomes(), want)
+			wantEnd(t, wait, want)
 		}
 	})
 }

@@ -49,12 +49,13 @@ func TestAnUndecidedWriteIsNotSentToTheRangeThatReplacesItsOwn(t *testing.T) {
 	})
 }
 
-func TestAnUndecidedKeyQueueGoesOnAtTheRebuiltRange(t *testing.T) {
+func TestCommandsBehindAnUndecidedOneGoOnAtTheRebuiltRange(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, r := start(t, 3)
 		rebuildAfterFirstWrite(c)
-		var queue KeyQueue
-		wantOutcomes(t, pipeline(r, &queue, time.Minute, "i")(), "unknown")
-		wantOutcomes(t, pipeline(r, &queue, time.Minute, "ri")(), "=1", "2")
+		for _, want := range []string{"unknown", "2"} {
+			_, wait := pushIncrement(r, time.Minute)
+			wantEnd(t, wait, want)
+		}
 	})
 }

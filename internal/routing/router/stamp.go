@@ -39,7 +39,6 @@ func (c *call) askClock(t target) {
 		return
 	}
 	c.asked = true
-	c.releaseCaller()
 	c.mu.Unlock()
 }
 

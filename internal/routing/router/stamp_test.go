@@ -26,7 +26,7 @@ func eachWay(t *testing.T, f func(t *testing.T, c *routertest.Cluster, write fun
 					if done := func(_ wire.Response, err error) { ended <- err }; way == "call" {
 						r.Start(increment("k"), time.Minute, done)
 					} else {
-						r.Push(command(new(KeyQueue), increment("k"), time.Minute, done), clock.Now())
+						r.Push(command(increment("k"), time.Minute, done), clock.Now())
 					}
 					return <-ended
 				})

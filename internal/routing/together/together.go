@@ -36,6 +36,10 @@ type Read struct {
 	// ValueBytes is how long the values are expected to be, until some have been read.
 	ValueBytes int
 
+	// Prefix has the read lock nothing, and try only once. Done then gets the outcomes of the steps before the first that
+	// has changed, or else of the first step alone. It is for steps that need only be in order, of which the rest can be read later.
+	Prefix bool
+
 	mu       sync.Mutex
 	outcomes []wire.Outcome // With the versions as their numbers, until the end.
 	pass     int            // The even ones read, and the odd ones check.
@@ -43,6 +47,7 @@ type Read struct {
 	open     int
 	bytes    int
 	changed  bool
+	steady   int // The steps before the first that has changed. They were all checked before it.
 	sending  bool
 	failure  *wire.Response
 	err      error
@@ -51,7 +56,7 @@ type Read struct {
 // Begin starts the read.
 func (r *Read) Begin() {
 	r.mu.Lock()
-	r.outcomes = make([]wire.Outcome, len(r.Steps))
+	r.outcomes, r.steady = make([]wire.Outcome, len(r.Steps)), len(r.Steps)
 	r.advance()
 }
 
@@ -78,8 +83,11 @@ func (r *Read) advance() {
 			r.mu.Unlock()
 			r.Done(nil, *r.failure, r.err)
 			return
-		case r.checks() && !r.changed, len(r.Steps) == 1:
+		case r.checks() && (r.Prefix || !r.changed), len(r.Steps) == 1:
 			r.mu.Unlock()
+			if r.Prefix {
+				r.outcomes = r.outcomes[:max(r.steady, 1)]
+			}
 			for i := range r.outcomes {
 				r.outcomes[i].Number = 0
 			}
@@ -121,7 +129,9 @@ func (r *Read) hear(i int, resp wire.Response, err error) {
 	case r.bytes > wire.MaxOutcomeBytes:
 		r.failure = new(wire.ReadsTooMuch())
 	case r.checks():
-		r.changed = r.changed || resp.Number == 0 || resp.Number != first.Number || resp.Code != first.Code
+		if resp.Number == 0 || resp.Number != first.Number || resp.Code != first.Code {
+			r.changed, r.steady = true, min(r.steady, i)
+		}
 	default:
 		*first = wire.Outcome{Code: resp.Code, Number: resp.Number, Value: resp.Value}
 		r.ValueBytes = max(len(resp.Value), r.ValueBytes-r.ValueBytes/16)

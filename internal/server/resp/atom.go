@@ -23,6 +23,8 @@ type atom struct {
 	from    sender     // If that is a plain read of a collection.
 	watches []*watch   // Those that a WATCH begins.
 
+	packed []*command // The commands that it carries out together. See pack.
+
 	publishes  bool // It is a PUBLISH, whose key no client may name.
 	mayPublish bool // It is a program with that, or with a script.
 	hidesNil   bool // Nil is no reply: it is a pack, or a run of a command that blocks.
@@ -133,13 +135,34 @@ func (c *command) deal(outcomes []wire.Outcome) {
 	}
 }
 
+// dealPrefix is deal for a pack of plain reads, of which only the first may have been made. places has each step's among the outcomes.
+func (p *pipeline) dealPrefix(c *command, distinct []wire.Outcome, places []int) {
+	outcomes, bytes := make([]wire.Outcome, 0, len(places)), 0
+	for _, place := range places {
+		if place >= len(distinct) {
+			break
+		}
+		outcomes, bytes = append(outcomes, distinct[place]), bytes+len(distinct[place].Value)
+	}
+	if !p.makeRoom(c, max(bytes-c.replySize, 0)) { // A value that was read once can be in many replies.
+		return
+	}
+	for i, m := range c.atom.packed {
+		if len(m.parts) > len(outcomes) {
+			c.atom.packed = c.atom.packed[:i]
+			break
+		}
+		outcomes = m.takeOutcomes(outcomes)
+	}
+}
+
 // receiveAtom takes the answer to an atom's part.
 func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
 	if errors.Is(err, router.ErrNotApplied) {
 		why := err.Error()
 		for _, tooMuch := range []wire.Response{wire.ReadsTooMuch(), wire.WritesTooMuch()} {
 			if strings.Contains(why, tooMuch.Detail) {
-				r, err = &tooMuch, nil // A key queue takes that for a refusal like any other.
+				r, err = &tooMuch, nil // The router takes that for a refusal like any other.
 			}
 		}
 	}
@@ -147,6 +170,7 @@ func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
 	case !c.note(r, err) || !p.makeRoom(c, min(len(r.Value), maxReplyBytes)):
 	case c.shape == ofProgram:
 		c.setReply(p.takePost(c, r.Value))
+		p.values.See(len(c.text) / max(len(c.atom.packed), 1))
 		if c.op.Writes() && len(c.text) > 0 {
 			p.server.wrote(c.atom.keys)
 		}
@@ -159,7 +183,21 @@ func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
 			c.fail("ERR", err.Error())
 		} else {
 			c.deal(outcomes)
+			p.seeValues(c.atom.members)
 		}
+	}
+}
+
+// seeValues notes the longest value that some commands have read, if any reads one.
+func (p *pipeline) seeValues(members []*command) {
+	longest := -1
+	for _, m := range members {
+		if m.shape == oneValue || m.shape == manyValues || m.shape == valueSlice {
+			longest = max(longest, m.valueBytes()/len(m.parts))
+		}
+	}
+	if longest >= 0 {
+		p.values.See(longest)
 	}
 }
 
@@ -173,6 +211,11 @@ func (p *pipeline) startReading(c *command) {
 		return
 	}
 	read := &together.Read{Steps: stepsOf(c.atom.members), ValueBytes: p.values.Most(firstForecastBytes)}
+	var places []int
+	if c.isPack() {
+		read.Prefix = true
+		read.Steps, places = together.Distinct(read.Steps)
+	}
 	read.Start = func(req wire.Request, done func(wire.Response, error)) {
 		req.Options.Flags |= wire.PastGate
 		p.server.Backend.StartFor(p.party(), req, c.timeLeft(), done)
@@ -188,7 +231,9 @@ func (p *pipeline) startReading(c *command) {
 	}
 	read.Done = func(outcomes []wire.Outcome, r wire.Response, err error) {
 		p.mu.Lock()
-		if c.note(&r, err) {
+		if ok := c.note(&r, err); ok && c.isPack() {
+			p.dealPrefix(c, outcomes, places)
+		} else if ok {
 			c.deal(outcomes)
 		}
 		p.requestEnded(c)

@@ -30,7 +30,7 @@ func withKeyDown(t *testing.T, wait time.Duration) *frontend {
 }
 
 func TestGoRedisDoesNotRepeatTheWritesBehindARefusal(t *testing.T) {
-	for _, reads := range []int{0, 3 * maxPipelineRequests} {
+	for _, reads := range []int{0, 3 * maxPackedKeys} {
 		for _, test := range []struct {
 			wait     time.Duration
 			nameless bool

@@ -90,7 +90,7 @@ func TestAClientThatHalfClosesGetsTheAnswersThatAreOnTheirWay(t *testing.T) {
 
 func TestAClientThatHalfClosesIsServedWhileRepliesKeepComing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const writes = 3 * maxPipelineRequests
+		const writes = 3 * maxPackedKeys
 		c := open(t, func(d *frontend) {
 			d.pauses = newPauseWatch()
 			d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(leastTimeout * 9 / 10); return nil }

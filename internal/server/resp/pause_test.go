@@ -107,7 +107,7 @@ func TestAPauseCostsAnIdleConnectionNothing(t *testing.T) {
 
 func TestWaitingBehindOtherCommandsIsNoPause(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const writes = 3 * maxPipelineRequests
+		const writes = 3 * maxPackedKeys
 		c := open(t, func(d *frontend) {
 			d.pauses = newPauseWatch()
 			d.fake.before = func(req wire.Request, _ time.Duration) error {

@@ -128,7 +128,7 @@ func TestAfterUnknownCommandsStillInTheSocketAreRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := open(t, fickle).dial()
 		// Each line is a multiple of eight bytes, so that reads end between commands.
-		c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
+		c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPackedKeys) + "SET plums 1 => -TRYAGAIN")
 	})
 }
 
@@ -153,7 +153,7 @@ func (s heldSocket) Read(b []byte) (int, error) {
 
 func TestANodeThatIsHeldUpDoesNotTakeItsClientForQuiet(t *testing.T) {
 	c := open(t, func(d *frontend) { fickle(d); d.port = heldPort{d.port} }).dial()
-	c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
+	c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPackedKeys) + "SET plums 1 => -TRYAGAIN")
 }
 
 func TestAClientMaySendALongPipelineBeforeItReads(t *testing.T) {
@@ -278,9 +278,9 @@ type counting struct {
 	pushed atomic.Int32
 }
 
-func (c *counting) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
+func (c *counting) Push(cmd *router.Command, now clock.Time) {
 	c.pushed.Add(1)
-	return c.fake.Push(cmd, now)
+	c.fake.Push(cmd, now)
 }
 
 func TestShutdownAnswersWhatHasBegun(t *testing.T) {
@@ -331,7 +331,7 @@ func TestShutdownAnswersAllThatItHasRead(t *testing.T) {
 	})
 	busy, idle := d.dial(), d.dial()
 	idle.script("PING => PONG")
-	const pings = 2 * maxPipelineRequests
+	const pings = 2 * maxPackedKeys
 	busy.sendRaw("SET a 1\n" + strings.Repeat("PING\n", pings))
 	<-begun
 	go d.stop()

@@ -33,7 +33,7 @@ import (
 // A Backend carries out requests. *router.Router is one.
 type Backend interface {
 	StartFor(party admission.Party, req wire.Request, timeout time.Duration, done func(wire.Response, error))
-	Push(cmd *router.Command, now clock.Time) (waiting <-chan struct{})
+	Push(cmd *router.Command, now clock.Time)
 }
 
 // A Cluster knows what no single range does. It is called concurrently.

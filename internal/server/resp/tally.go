@@ -49,6 +49,12 @@ type groupKey struct {
 }
 
 func (t *tally) add(c *command, observe func(Replies)) {
+	if c.isPack() {
+		for _, m := range c.atom.packed {
+			t.add(m, observe)
+		}
+		return
+	}
 	v := c.verb
 	key := groupKey{verb: v, readAt: c.readAt, failed: c.failed}
 	switch {
