@@ -212,7 +212,7 @@ func TestABlockedCommandWithMuchBehindIt(t *testing.T) {
 		waitBefore(short, "BLPOP r 0", fullSocketBytes/2)
 		waitBefore(reader, "XREAD BLOCK 0 STREAMS s $", fullSocketBytes)
 		pusher.script("RPUSH q job => 1")
-		long.expect("-TRYAGAIN", "OK", "-TRYAGAIN")
+		long.expect("-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN")
 		pusher.script("LPOP q => 'job'\nRPUSH r job => 1\nXADD s 1 f v => '1-0'")
 		short.expect("['r' 'job']", "OK", "nil")
 		reader.expect("[['s' [['1-0' ['f' 'v']]]]]", "OK", "nil")

@@ -319,9 +319,9 @@ func TestEachReplyIsObservedOnce(t *testing.T) {
 		SET a 1 => OK
 		GET a => '1'
 		SET b 1 => OK
-		GET down => -TRYAGAIN
-		MSET c 1 d lost => -UNKNOWN
 		PING => PONG
+		GET a => -TRYAGAIN
+		MSET c 1 d lost => -UNKNOWN
 		NOSUCH => -ERR
 		GET => -ERR`)
 	want := map[Replies]int{

@@ -5,7 +5,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -29,9 +28,8 @@ func (b bracketed) StartFor(_ admission.Party, req wire.Request, _ time.Duration
 	b.work <- func() { done(b.apply(req), nil) }
 }
 
-func (b bracketed) Push(cmd *router.Command, _ clock.Time) <-chan struct{} {
+func (b bracketed) Push(cmd *router.Command, _ clock.Time) {
 	b.StartFor(0, wire.Request{Op: cmd.Op, Key: cmd.Key}, cmd.Timeout, cmd.To.Receive)
-	return nil
 }
 
 func TestAClientThatDoesNotReadHoldsUpNoAnswersAndLosesNoBytes(t *testing.T) {
@@ -132,53 +130,23 @@ func TestABulkLoadIsNotRefusedByAStarvedNode(t *testing.T) {
 	})
 }
 
-// A creditless Backend has the key "late" wait for credit, and counts the commands that it is given.
-type creditless struct {
-	counting
-	credit chan struct{}
-}
-
-func (b *creditless) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
-	if string(cmd.Key) != "late" {
-		return b.counting.Push(cmd, now)
-	}
-	sent := make(chan struct{})
-	go func() {
-		<-b.credit
-		b.counting.Push(cmd, now)
-		close(sent)
-	}()
-	return sent
-}
-
-// dialCreditless connects to a frontend whose Backend has no credit for "late" until giveCredit.
-func dialCreditless(t *testing.T) (c *client, backend *creditless, giveCredit func()) {
-	backend = &creditless{counting: counting{fake: newFake()}, credit: make(chan struct{})}
-	d := open(t, func(d *frontend) { d.Backend, d.budget = backend, time.Hour })
-	giveCredit = sync.OnceFunc(func() { close(backend.credit) })
-	t.Cleanup(giveCredit)
-	return d.dial(), backend, giveCredit
-}
-
-func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.T) {
-	// An atomic MSET is sent under its first key.
-	c, _, giveCredit := dialCreditless(t)
-	c.send("SET z 1", "MSET late 3 y 2", "GET late")
-	c.expect("OK")
-	giveCredit()
-	c.expect("OK", "'3'")
-}
-
-func TestWhileACommandWaitsForCreditEarlierOnesAreAnsweredAndNoMoreAreRead(t *testing.T) {
+func TestWhileACommandIsUnderWayEarlierOnesAreAnsweredAndNoLaterOneBegins(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, backend, giveCredit := dialCreditless(t)
-		c.send("SET z 1", "SET late 2", "GET z")
+		backend, proceed := &counting{fake: newFake()}, make(chan struct{})
+		backend.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Key) == "late" {
+				<-proceed
+			}
+			return nil
+		}
+		c := open(t, func(d *frontend) { d.Backend, d.budget = backend, time.Hour }).dial()
+		c.send("SET z 1", "GETSET late 2", "GET z")
 		c.expect("OK")
 		time.Sleep(moment)
-		if n := backend.pushed.Load(); n != 1 {
-			t.Errorf("%d commands were pushed", n)
+		if n := backend.pushed.Load(); n != 2 {
+			t.Errorf("%d commands have begun", n)
 		}
-		giveCredit()
-		c.expect("OK", "'1'")
+		close(proceed)
+		c.expect("nil", "'1'")
 	})
 }

@@ -93,33 +93,6 @@ func TestAWriteDoesNotPassAGetSetThatWaitedForRoom(t *testing.T) {
 	c.expect("-TRYAGAIN", "-TRYAGAIN")
 }
 
-func TestAWriteBehindAFullPipelineDoesNotPassOneThatWasRefused(t *testing.T) {
-	full, sent, proceed := make(chan bool), make(chan bool), make(chan bool)
-	c := open(t, func(d *frontend) {
-		d.budget = time.Minute
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			switch {
-			case string(req.Value) == "refused":
-				<-sent
-				return router.ErrNotApplied
-			case string(req.Key) == "slow" && !req.Options.Has(wire.KeysOnly): // The first of the two passes.
-				close(full)
-				<-proceed
-			}
-			return nil
-		}
-	}).dial()
-	const keys = maxPipelineBytes / firstForecastBytes
-	c.send("SET a refused", "MGET slow"+strings.Repeat(" slo", keys))
-	<-full
-	c.send("SET a 2")
-	close(sent)
-	c.expect("-TRYAGAIN")
-	time.Sleep(time.Second)
-	close(proceed)
-	c.expect("[nil"+strings.Repeat(" nil", keys)+"]", "-TRYAGAIN")
-}
-
 func TestAWriteInTheNextTLSRecordDoesNotPassOneThatWasRefusedForLackOfMemory(t *testing.T) {
 	const budget = 1 << 20
 	d := open(t, func(d *frontend) {
@@ -174,27 +147,22 @@ func TestAWriteThatCameDuringAPauseDoesNotPassOneThatWasRefused(t *testing.T) {
 func TestAWriteDoesNotPassARefusalThatWaitsBehindLongReplies(t *testing.T) {
 	const reads = 24
 	value := strings.Repeat("v", wire.MaxValueBytes)
-	read := make(chan bool)
 	c := open(t, func(d *frontend) {
 		d.budget, d.fake.data["big"] = time.Minute, []byte(value)
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			switch string(req.Value) {
 			case "refused":
 				return router.ErrNotApplied
-			case "slow": // So that the replies are taken together.
-				time.Sleep(10 * moment)
-			case "last":
-				close(read)
 			}
 			return nil
 		}
 	}).dial()
-	c.send(slices.Concat([]string{"SET b slow"}, slices.Repeat([]string{"GET big"}, reads), []string{"SET a refused"})...)
+	c.send(slices.Concat(slices.Repeat([]string{"GET big"}, reads), []string{"PING", "SET a refused"})...)
 	c.in.Peek(1) // The node is writing them.
 	time.Sleep(5 * moment)
 	c.send("SET a 2", "SET b last")
-	<-read
-	c.expect(slices.Concat([]string{"OK"}, slices.Repeat([]string{"'" + value + "'"}, reads), []string{"-TRYAGAIN", "-TRYAGAIN", "OK"})...)
+	time.Sleep(5 * moment)
+	c.expect(slices.Concat(slices.Repeat([]string{"'" + value + "'"}, reads), []string{"PONG", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN"})...)
 	c.script("SET a 3 => OK")
 }
 
@@ -203,7 +171,7 @@ func TestAClientThatHasReadItsRepliesMayRepeatAWriteAtOnce(t *testing.T) {
 	overTLS := secure(t, open(t, func(d *frontend) { fickle(d); useTLS(d) }).dial().Conn)
 	for i := range 60 {
 		for _, c := range []*client{plain, overTLS} {
-			c.script([]string{"SET a refused => -TRYAGAIN", "SET a refused => -TRYAGAIN\nGET b => nil"}[i/4%2])
+			c.script([]string{"SET a refused => -TRYAGAIN", "SET a refused => -TRYAGAIN\nGET b => -TRYAGAIN"}[i/4%2])
 			c.sendRaw(encode("SET", "a", strings.Repeat("v", i%4*20<<10)))
 			c.expect("OK")
 		}

@@ -10,52 +10,17 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/routing/router"
 )
 
-// gated opens a frontend whose requests wait until one for the key "go" comes, by when
-// all that was sent ahead of that is in the pipeline. Writes of "lost" end unknown.
-func gated(t *testing.T) *client {
-	gate := make(chan struct{})
-	return open(t, func(d *frontend) {
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			if string(req.Key) == "go" {
-				close(gate)
-				return nil
-			}
-			<-gate
-			if string(req.Value) == "lost" {
-				return router.ErrUnknown
-			}
-			return nil
-		}
-	}).dial()
-}
-
 func TestOnlyTheIncrementsThatOverflowFail(t *testing.T) {
-	c := gated(t)
+	c := open(t, nil).dial()
 	c.script(strings.NewReplacer("LESS2", fmt.Sprint(math.MaxInt64-2), "LESS1", fmt.Sprint(math.MaxInt64-1), "MAX", fmt.Sprint(math.MaxInt64)).Replace(`
 		SET a LESS2 => OK
 		INCR a => LESS1
 		INCRBY a 2 => -ERR
 		INCR a => MAX
 		INCR a => -ERR
-		DECR a => LESS1
-		GET go => nil`))
-}
-
-func TestCommandsThatWereNotSentAfterAnUnknownWriteAreRefused(t *testing.T) {
-	c := gated(t)
-	c.script(`
-		SET a 0 => OK
-		SET a 1 => OK
-		GET a => '1'
-		SET a lost => -UNKNOWN
-		SET a 3 => -TRYAGAIN
-		GET a => -TRYAGAIN
-		DEL a => -TRYAGAIN
-		SET a 2 => -TRYAGAIN
-		GET go => nil`)
+		DECR a => LESS1`))
 }
 
 func TestAPipelineOnFewKeysActsAsIfRunInOrder(t *testing.T) {

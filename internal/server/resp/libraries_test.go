@@ -36,6 +36,8 @@ func TestGoRedisDoesNotRepeatTheWritesBehindARefusal(t *testing.T) {
 			nameless bool
 		}{{0, false}, {50 * time.Millisecond, false}, {50 * time.Millisecond, true}} {
 			d := withKeyDown(t, test.wait)
+			var observed atomic.Int64
+			d.Observe = func(r Replies) { observed.Add(map[bool]int64{true: int64(r.Count)}[r.Command == "incr"]) }
 			ctx, db := t.Context(), redis.NewClient(&redis.Options{Addr: d.addr, ReadTimeout: time.Minute, DisableIdentity: test.nameless})
 			defer db.Close()
 			_, err := db.Pipelined(ctx, func(p redis.Pipeliner) error {
@@ -48,7 +50,10 @@ func TestGoRedisDoesNotRepeatTheWritesBehindARefusal(t *testing.T) {
 			if !redis.HasErrorPrefix(err, "TRYAGAIN: ") {
 				t.Errorf("the pipeline ended with %v", err)
 			}
-			d.dial().script("GET count => '1'")
+			d.dial().script("GET count => nil")
+			if n := observed.Load(); n != 1 {
+				t.Errorf("the INCR was sent %d times", n)
+			}
 		}
 	}
 }
@@ -65,7 +70,7 @@ func TestAllLibrariesGetTheSameRefusalAndKeepTheirConnections(t *testing.T) {
 				if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, "-TRYAGAIN: not applied") {
 					t.Errorf("after %s, %s got %q", greeting, refused, got)
 				}
-				if got := c.reply(); got == "closed" || got[0] == '-' {
+				if got := c.reply(); got != map[string]string{"PING": "PONG", "INCR a": "-TRYAGAIN"}[behind] {
 					t.Errorf("after %s, %s behind %s got %q", greeting, behind, refused, got)
 				}
 			}
@@ -129,7 +134,7 @@ func TestNoReplyToAPipelineOrToAProgramsOwnScriptIsUnusual(t *testing.T) {
 		c := d.dial()
 		c.sendRaw(strings.Join(pipeline, ""))
 		for _, command := range pipeline {
-			if got, _ := c.in.ReadString('\n'); strings.HasPrefix(got, "-TRYAGAIN: ") != strings.Contains(command, "down") {
+			if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, "-TRYAGAIN: ") && (strings.Contains(command, "down") || got[0] != ':' && got != "+PONG\r\n") {
 				t.Errorf("in %q, %q got %q", pipeline, command, got)
 			}
 		}

@@ -119,7 +119,8 @@ func TestAFlushRemovesTheScriptsThatWaitToBeStored(t *testing.T) {
 				}
 			}).dial()
 			run := "EVALSHA " + script.Name("return 2") + " 0 => "
-			c.script(loading("return 2") + "\nSCRIPT FLUSH => -TRYAGAIN\n" + run + "2")
+			c.script(loading("return 2") + "\nSCRIPT FLUSH => -TRYAGAIN")
+			c.script(run + "2")
 			time.Sleep(moment)
 			up.Store(true)
 			time.Sleep(after)
@@ -138,10 +139,10 @@ func TestAFlushIsRefusedOnlyIfItHasRemovedNothing(t *testing.T) {
 		{nil, errBehindPause, "-UNKNOWN"},
 		{nil, router.ErrNotApplied, "-UNKNOWN"},
 		{router.ErrNotApplied, router.ErrUnknown, "-UNKNOWN"},
-		{router.ErrNotApplied, errBehindPause, "-TRYAGAIN\nEVALSHA " + script.Name("return 3") + " 0 => 3"},
+		{router.ErrNotApplied, errBehindPause, "-TRYAGAIN"},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			open(t, func(d *frontend) {
+			c := open(t, func(d *frontend) {
 				d.fake.data[sharedPrefix+"a"], d.fake.data[sharedPrefix+"b"] = nil, nil
 				d.fake.before = func(req wire.Request, _ time.Duration) error {
 					if req.Op != wire.Delete {
@@ -150,7 +151,11 @@ func TestAFlushIsRefusedOnlyIfItHasRemovedNothing(t *testing.T) {
 					time.Sleep(moment) // Both begin before either ends.
 					return map[string]error{sharedPrefix + "a": test.first, sharedPrefix + "b": test.second}[string(req.Key)]
 				}
-			}).dial().script("EVAL 'return 3' 0 => 3\nSCRIPT FLUSH => " + test.want)
+			}).dial()
+			c.script("EVAL 'return 3' 0 => 3\nSCRIPT FLUSH => " + test.want)
+			if test.want == "-TRYAGAIN" {
+				c.script("EVALSHA " + script.Name("return 3") + " 0 => 3")
+			}
 		})
 	}
 }

@@ -95,9 +95,9 @@ func TestAClientThatHalfClosesIsServedWhileRepliesKeepComing(t *testing.T) {
 			d.pauses = newPauseWatch()
 			d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(leastTimeout * 9 / 10); return nil }
 		}).dial()
-		c.sendRaw(strings.Repeat("SET a 1\r\n", writes))
+		c.sendRaw(strings.Repeat("GETDEL a\r\n", writes))
 		c.Conn.(halfCloser).CloseWrite()
-		c.expect(append(slices.Repeat([]string{"OK"}, writes), "closed")...)
+		c.expect(append(slices.Repeat([]string{"nil"}, writes), "closed")...)
 	})
 }
 

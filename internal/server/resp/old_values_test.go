@@ -62,15 +62,11 @@ func TestGetDelsThatWaitForASilentRangeStopNoOthers(t *testing.T) {
 		}
 	})
 	defer close(proceed)
-	waiting, other := d.dial(), d.dial()
-	for range 200 {
-		waiting.script("GETDEL missing => nil")
-		other.script("GETDEL missing => nil")
-	}
+	other := d.dial()
 	for i := range stuck {
+		waiting := d.dial()
+		waiting.script(strings.Repeat("GETDEL missing => nil\n", 200))
 		waiting.send(fmt.Sprint("GETDEL silent", i))
-	}
-	for range stuck / 8 { // As many as there is room for, at 1 MiB each.
 		<-arrived
 	}
 	other.script("GETDEL missing => nil")

@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -29,14 +27,8 @@ const (
 	// other reads than the second than through the log. As many plain reads as the third join no writes, which would lock their keys.
 	leastPlainReads, leastLoggedReads, readsApart = 3, 8, 16
 
-	// A pack that has lost time is followed by so many times as long without one on several keys.
-	apartFactor = 8
-
 	// A pack of programs gives up once it has lost so many races. By itself each would wait in the queue of its own key, and need not race.
 	maxRacesOfPack = 2
-
-	// firstTurn is what a command is taken to need by itself, until one has been timed.
-	firstTurn = time.Millisecond
 )
 
 // A pack is the commands that the reader has yet to submit.
@@ -49,14 +41,7 @@ type pack struct {
 	replyBytes            int  // As expected.
 	reads                 int  // How many of the last members are plain reads.
 	spread                bool // They have more than one first key.
-}
-
-// packing is what a connection has learned of its packs. One on several keys locks them or races for them, and
-// if others want the same keys, that can take longer than sending its members one by one.
-type packing struct {
-	turn       time.Duration // A moving average, of commands that were sent by themselves.
-	apartUntil clock.Time
-	maxReads   int // Unless it is zero, the most keys for a pack of plain reads, since they have lately changed under one.
+	busy                  bool // One has a busy key.
 }
 
 // isPackable reports whether the building of such a command needs nothing of those before it, and changes nothing.
@@ -84,6 +69,9 @@ func (c *command) isPlainRead() bool {
 
 // submitOrPack takes each command that has been read, with its arguments, of which the list is only lent. together says that more may have come with it.
 func (c *conn) submitOrPack(cmd *command, args [][]byte, together bool) {
+	for key := range cmd.keys {
+		cmd.busy = c.server.busy.use(key, c.listing.id, c.pipe.now) || cmd.busy
+	}
 	if !together && c.pack == nil || !c.mayPack(cmd) && (c.pack == nil || cmd.shape == literal) {
 		c.sendPack()
 		c.pipe.submit(alone(cmd))
@@ -102,7 +90,7 @@ func (c *conn) submitOrPack(cmd *command, args [][]byte, together bool) {
 	if k := c.pack; k.reads == readsApart && len(k.members) > readsApart {
 		writes := len(k.members) - readsApart
 		c.pack = nil
-		c.send(&pack{members: k.members[:writes], calls: k.calls[:writes], from: k.from, spread: k.spread})
+		c.send(&pack{members: k.members[:writes], calls: k.calls[:writes], from: k.from})
 		for i := writes; i < len(k.members); i++ {
 			c.addToPack(k.members[i], k.calls[i])
 		}
@@ -122,7 +110,7 @@ func alone(cmd *command) *command {
 // standingFor has c take the place of a command that has been read.
 func (c *command) standingFor(read *command) *command {
 	c.verb, c.resp3, c.held, c.quirk, c.owesQueued = read.verb, read.resp3, read.held, read.quirk, read.owesQueued
-	c.place, c.offset, c.readAt = read.place, read.offset, read.readAt
+	c.place, c.offset, c.readAt, c.busy = read.place, read.offset, read.readAt, read.busy
 	return c
 }
 
@@ -157,13 +145,13 @@ func (c *conn) takes(cmd *command) bool {
 	case keys > maxPackedKeys || k.bytes+cmd.held > maxPackBytes || c.pipe.account.Backlogged(c.kept()):
 		return false
 	case onlyReads && cmd.isPlainRead():
-		return replyBytes <= maxPackReadBytes && keys <= cmp.Or(c.packing.maxReads, maxPackedKeys)
+		return replyBytes <= maxPackReadBytes && keys <= cmp.Or(c.maxPackedReads, maxPackedKeys)
 	case onlyReads && k.reads >= readsApart, replyBytes > maxPackReplyBytes:
 		return false
 	case (k.programs > 0 || cmd.shape == ofProgram) && len(k.members) >= maxPackedPrograms:
 		return false
 	}
-	return c.pipe.now >= c.packing.apartUntil || !k.spread && !k.isSpreadBy(cmd)
+	return !k.busy && !cmd.busy || !k.spread && !k.isSpreadBy(cmd)
 }
 
 func (k *pack) isSpreadBy(cmd *command) bool {
@@ -176,7 +164,7 @@ func (c *conn) addToPack(cmd *command, call queued) {
 	}
 	k := c.pack
 	cmd.quirk = 0
-	k.spread = k.spread || k.isSpreadBy(cmd)
+	k.spread, k.busy = k.spread || k.isSpreadBy(cmd), k.busy || cmd.busy
 	k.members, k.calls = append(k.members, cmd), append(k.calls, call)
 	k.bytes, k.keys, k.replyBytes = k.bytes+cmd.held, k.keys+max(len(cmd.parts), 1), k.replyBytes+c.pipe.replyGuess(cmd)
 	k.reads++
@@ -208,9 +196,12 @@ func (c *conn) send(k *pack) {
 			answered = c.sendTogether(k)
 			together = answered > 0
 		}
-		if answered == 0 {
+		if p.account.Closed() {
+			return
+		} else if answered == 0 {
 			answered = 1
-			c.packing.turn += (p.carryOut(alone(c.buildAgain(k.members[0], k.calls[0]))) - c.packing.turn) / 4
+			p.submit(alone(c.buildAgain(k.members[0], k.calls[0])))
+			p.awaitTurn()
 		}
 		clear(k.members[:answered])
 		clear(k.calls[:answered])
@@ -218,21 +209,13 @@ func (c *conn) send(k *pack) {
 	}
 }
 
-// carryOut returns how long that has taken.
-func (p *pipeline) carryOut(cmd *command) time.Duration {
-	began := clock.Now()
-	p.submit(cmd)
-	p.awaitTurn()
-	return max(p.now.Sub(began), 0)
-}
-
 // sendTogether returns how many of the first members have had their replies.
 func (c *conn) sendTogether(k *pack) (answered int) {
-	p, learned := c.pipe, &c.packing
+	p := c.pipe
 	members, least := k.members, 2
 	plain := !slices.ContainsFunc(members, func(m *command) bool { return !m.isPlainRead() })
 	if plain {
-		members, least = members[:min(len(members), cmp.Or(learned.maxReads, maxPackedKeys))], leastPlainReads
+		members, least = members[:min(len(members), cmp.Or(c.maxPackedReads, maxPackedKeys))], leastPlainReads
 	} else if !slices.ContainsFunc(members, func(m *command) bool { return m.op.Writes() }) {
 		least = leastLoggedReads
 	}
@@ -247,16 +230,18 @@ func (c *conn) sendTogether(k *pack) (answered int) {
 		all.held = len(all.parts[0].Value)
 		p.reserve(all.held, false)
 	}
-	took := p.carryOut(all)
+	p.submit(all)
+	p.awaitTurn()
+	if p.account.Closed() {
+		return 0
+	}
 	answered = len(all.atom.packed)
 	switch {
 	case all.errorText() != "":
 	case plain && answered < len(members):
-		learned.maxReads = max(2*answered, leastPlainReads)
+		c.maxPackedReads = max(2*answered, leastPlainReads)
 	case plain:
-		learned.maxReads = min(2*learned.maxReads, maxPackedKeys)
-	case k.spread && took > time.Duration(answered)*learned.turn:
-		learned.apartUntil = p.now.Add(min(apartFactor*took, c.server.budget))
+		c.maxPackedReads = min(2*c.maxPackedReads, maxPackedKeys)
 	}
 	return answered
 }

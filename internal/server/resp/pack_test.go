@@ -45,7 +45,7 @@ func TestPipelinedProgramsOnOneKeyShareACommit(t *testing.T) {
 			RPUSH r c => 2
 			RPUSH r => -ERR
 			RPUSH s d => 1`)
-		if programs.Load() != 3 || observed.Load() != 5 {
+		if programs.Load() != 2 || observed.Load() != 5 {
 			t.Errorf("there were %d programs, and %d pushes were observed", programs.Load(), observed.Load())
 		}
 	})
@@ -83,13 +83,13 @@ func TestALimitEndsOnlyTheMemberOfAPackThatPassesIt(t *testing.T) {
 	c.expect("'"+long+"'", "'"+long+"'", "'"+long+"'", "'a'", "'b'", "nil")
 }
 
-func TestAPackThatFailsFailsEachMemberAndBarsItsKeys(t *testing.T) {
+func TestAPackThatFailsFailsEachMemberAndAllBehindIt(t *testing.T) {
 	for want, err := range map[string]error{"-TRYAGAIN": router.ErrNotApplied, "-UNKNOWN": router.ErrUnknown} {
 		bubble.Test(t, func(t *testing.T) {
 			d, programs := countingPrograms(t, func() error { return err })
 			c := d.dial()
-			c.send("RPUSH q a", "RPOPLPUSH q r", "RPUSH q b", "DEL r", "SET other 1")
-			c.expect(want, want, want, "-TRYAGAIN", "OK")
+			c.send("RPUSH q a", "RPOPLPUSH q r", "RPUSH q b", "LLEN q", "SET other 1", "GETDEL r")
+			c.expect(want, want, want, "-TRYAGAIN", want, "-TRYAGAIN")
 			if programs.Load() != 1 {
 				t.Errorf("there were %d programs", programs.Load())
 			}

@@ -21,9 +21,9 @@ func (w partyWatcher) StartFor(party admission.Party, req wire.Request, timeout 
 	w.fake.StartFor(party, req, timeout, done)
 }
 
-func (w partyWatcher) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
+func (w partyWatcher) Push(cmd *router.Command, now clock.Time) {
 	w.parties <- cmd.Party
-	return w.fake.Push(cmd, now)
+	w.fake.Push(cmd, now)
 }
 
 func TestCommandsNameTheirParty(t *testing.T) {

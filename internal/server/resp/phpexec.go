@@ -66,7 +66,7 @@ func (c *command) hangsUp() bool {
 func (p *pipeline) answer(c *command) {
 	if p.hungUp {
 		return
-	} else if c.hangsUp() && p.isFollowed(c) { // Libraries connect again in silence, and would send again what has come behind it.
+	} else if c.quirk != 0 && c.errorText() != "" && p.isFollowed(c) { // Libraries connect again in silence, and would send all of it again.
 		c.quirk = 0
 	} else if c.hangsUp() {
 		p.hungUp, p.closed = true, true
@@ -74,7 +74,20 @@ func (p *pipeline) answer(c *command) {
 	if c.likeConflict && c.undecided() {
 		p.owesDoubt.Store(true)
 	}
+	p.repeatUnknown(c)
 	p.replies.addReply(c)
+}
+
+// repeatUnknown has what is refused behind an EXEC with a padded QUEUED end as UNKNOWN too. Of a pipeline's errors, the library throws the last.
+func (p *pipeline) repeatUnknown(c *command) {
+	if c.why == behindFailure && p.hidesUnknown {
+		c.unknown = true
+		for i := 0; c.isPack() && i < len(c.atom.packed); i++ {
+			c.atom.packed[i].unknown = true
+		}
+	} else if c.shape != literal {
+		p.hidesUnknown = c.owesQueued && c.undecided()
+	}
 }
 
 // isFollowed reports whether anything has come behind c, however far the reader has got with it.

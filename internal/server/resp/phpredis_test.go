@@ -88,10 +88,6 @@ func TestAClientThatSendsMoreWhileItsScanRunsGetsAnOrdinaryError(t *testing.T) {
 	began, written := make(chan struct{}), make(chan struct{})
 	c := open(t, func(d *frontend) {
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			if req.Op != wire.Scan {
-				close(written)
-				return nil
-			}
 			close(began)
 			<-written
 			return errors.New("no leader")
@@ -100,7 +96,8 @@ func TestAClientThatSendsMoreWhileItsScanRunsGetsAnOrdinaryError(t *testing.T) {
 	c.sendRaw(encode("SCAN", "0", "MATCH", "a*"))
 	<-began
 	c.sendRaw(encode("SET", "b", "1"))
-	c.expect("-TRYAGAIN", "OK")
+	close(written)
+	c.expect("-TRYAGAIN", "-TRYAGAIN")
 	c.script("PING => PONG")
 }
 
@@ -236,7 +233,7 @@ func TestNoPipelineIsCutBehindAFailedExec(t *testing.T) {
 			}
 			c.expect("OK", map[bool]string{true: "QUEUED", false: longQueued}[pieces[0] == multi], "-UNKNOWN")
 			c.sendRaw(pieces[len(pieces)-1] + encode("PING"))
-			c.expect("-TRYAGAIN", "PONG")
+			c.expect(map[bool]string{true: "-TRYAGAIN", false: "-UNKNOWN"}[pieces[0] == multi], "PONG")
 		}
 	})
 }

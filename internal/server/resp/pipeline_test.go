@@ -59,26 +59,6 @@ func TestAPipelineActsAsIfRunInOrder(t *testing.T) {
 	})
 }
 
-func TestCommandsOnOtherKeysRunConcurrently(t *testing.T) {
-	var all sync.WaitGroup
-	all.Add(6)
-	c := open(t, func(d *frontend) {
-		d.fake.before = func(req wire.Request, _ time.Duration) error {
-			if string(req.Key) != "c" && !req.Options.Has(wire.KeysOnly) { // Those come second within their commands.
-				all.Done()
-			}
-			all.Wait()
-			return nil
-		}
-	}).dial()
-	c.script(`
-		SET a 1 => OK
-		MSET b 1 c 1 => OK
-		MGET f g => [nil nil]
-		RANGE d e => []
-		GET e => nil`)
-}
-
 // fickle fails writes of the values "lost" and "refused", and all on the key
 // "down". Like the router, it takes a while to give up on a write.
 func fickle(d *frontend) {
@@ -96,7 +76,7 @@ func fickle(d *frontend) {
 
 func TestErrorsSayWhetherAnythingWasApplied(t *testing.T) {
 	c := open(t, fickle).dial()
-	// One at a time, since a failure also ends the commands that are behind it on its key.
+	// One at a time, since a failure also ends the commands that are behind it.
 	for line := range strings.Lines(`SET a refused => -TRYAGAIN
 		SET a 1 => OK
 		MSET b refused c refused => -TRYAGAIN
@@ -110,16 +90,17 @@ func TestErrorsSayWhetherAnythingWasApplied(t *testing.T) {
 	}
 }
 
-func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
+func TestAfterUnknownPipelinedCommandsAreRefused(t *testing.T) {
 	c := open(t, fickle).dial()
 	c.script(`
-		SET a lost => -UNKNOWN
+		GETSET a lost => -UNKNOWN
 		SET a 1 => -TRYAGAIN
 		GET a => -TRYAGAIN
 		MSET a 1 a 2 => -TRYAGAIN
 		RANGE a c => -TRYAGAIN
-		GET b => nil
-		RANGE b c => []`)
+		GET b => -TRYAGAIN
+		SCRIPT FLUSH => -TRYAGAIN
+		RANGE b c => -TRYAGAIN`)
 	time.Sleep(2 * moment)
 	c.script("SET a 2 => OK")
 }

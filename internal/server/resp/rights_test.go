@@ -157,7 +157,7 @@ func TestACommandThatIsNotListedIsRefused(t *testing.T) {
 		}
 	}
 	limited := &conn{server: &server{Config: Config{Rights: func(string) *rights.Rights { return rights.New("shop", nil, []string{"own/"}) }}}, holder: holder{limited: true}}
-	added := &verb{"added", ReadOnly, 1, 1, verbs["get"].build}
+	added := &verb{spec: spec{"added", ReadOnly, 1, 1, verbs["get"].build}}
 	if cmd := added.buildChecked(limited, [][]byte{[]byte("own/1")}); cmd.failed != noPerm {
 		t.Errorf("a new command gets %q", cmd.errorText())
 	}
@@ -204,7 +204,8 @@ func TestRightsAreJudgedWhenACommandRuns(t *testing.T) {
 	s.grant("", "")
 	c.script("PING => PONG\nEVAL return(1) 0 => -NOPERM\nDBSIZE => -NOPERM")
 	s.rights.Store(nil) // The node has yet to join.
-	c.script("GET own/1 => -TRYAGAIN\nAUTH other => OK\nGET secret => '7'")
+	c.script("GET own/1 => -TRYAGAIN")
+	c.script("AUTH other => OK\nGET secret => '7'")
 	if _, written := d.fake.contents()["own/1"]; written {
 		t.Error("a transaction that was refused has written")
 	}

@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"runtime"
@@ -120,6 +121,7 @@ type server struct {
 	figures  figures
 	blocked  *blocked
 	hub      *hub
+	busy     busyKeys
 
 	// matching holds a token for each costly page of keys that is being matched. Those may have a quarter of the cores.
 	matching chan struct{}
@@ -151,6 +153,7 @@ func newServer(cfg Config) *server {
 		unstored: newUnstored(), roster: roster{listings: map[int64]*listing{}},
 		limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour},
 	}
+	s.busy.seed = maphash.MakeSeed()
 	s.blocked, s.hub = &blocked{server: s, pollers: map[string]*poller{}}, newHub(s)
 	return s
 }

@@ -286,30 +286,26 @@ func wantNoHalfSeen(t *testing.T, addrs ...string) {
 	}
 }
 
-// No command passes a transaction on any of its keys, also once that has ended as UNKNOWN. Those on other keys do not wait for it.
+// No command passes a transaction, also once that has ended as UNKNOWN.
 func TestAPipelineDoesNotPassATransaction(t *testing.T) {
 	for _, transaction := range []string{
 		"MULTI => OK\nSET a 1 => QUEUED\nSET b 1 => QUEUED\nEXEC => [OK OK]", "MSET a 1 b 1 => OK", `EVAL "return redis.call('SET', KEYS[2], 1)" 2 a b => OK`,
 	} {
 		for _, end := range []error{nil, router.ErrUnknown} {
-			proceed := make(chan struct{})
 			d := open(t, func(d *frontend) {
 				d.budget = time.Hour
 				d.fake.before = func(req wire.Request, _ time.Duration) error {
 					if string(req.Key) == "a" {
-						<-proceed
 						time.Sleep(moment) // For the INCR to pass, if it can.
 						return end
-					} else if string(req.Key) == "other" {
-						close(proceed)
 					}
 					return nil
 				}
 			})
 			if sent := transaction[:strings.LastIndex(transaction, " => ")]; end == nil {
-				d.dial().script(transaction + "\nGET other => nil\nINCR b => 2")
+				d.dial().script(transaction + "\nPING => PONG\nINCR b => 2")
 			} else {
-				d.dial().script(sent + " => -UNKNOWN\nGET other => nil\nINCR b => -TRYAGAIN")
+				d.dial().script(sent + " => -UNKNOWN\nPING => PONG\nINCR b => -TRYAGAIN")
 			}
 		}
 	}
