@@ -74,6 +74,26 @@ func TestACommandAppliesOnceThroughRefusalsLostAnswersElectionsAndSplits(t *test
 	})
 }
 
+// Were it an error that is safe to retry, a Redis client would send it for ever.
+func TestACommandThatItsLeaderFindsInvalidGetsThatAnswer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, r := start(t, 3)
+		mustDo(t, r, increment("k"))
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			call.Reply(wire.Response{Code: wire.Invalid})
+			return true
+		})
+		ended := make(chan wire.Code, 1)
+		r.Push(command(increment("k"), time.Minute, func(resp wire.Response, _ error) { ended <- resp.Code }), clock.Now())
+		if code := <-ended; code != wire.Invalid {
+			t.Errorf("it ended with %v", code)
+		}
+		c.Intercept(nil)
+		_, wait := pushIncrement(r, time.Minute)
+		wantEnd(t, wait, "2")
+	})
+}
+
 func TestACommandThatIsAbandonedIsSentNoMore(t *testing.T) {
 	for code, want := range map[wire.Code]string{wire.OK: "0", wire.Overloaded: "refused", wire.Unknown: "unknown"} {
 		bubble.Test(t, func(t *testing.T) {

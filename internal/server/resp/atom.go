@@ -3,14 +3,11 @@ package resp
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/routing/together"
 )
 
@@ -158,14 +155,6 @@ func (p *pipeline) dealPrefix(c *command, distinct []wire.Outcome, places []int)
 
 // receiveAtom takes the answer to an atom's part.
 func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
-	if errors.Is(err, router.ErrNotApplied) {
-		why := err.Error()
-		for _, tooMuch := range []wire.Response{wire.ReadsTooMuch(), wire.WritesTooMuch()} {
-			if strings.Contains(why, tooMuch.Detail) {
-				r, err = &tooMuch, nil // The router takes that for a refusal like any other.
-			}
-		}
-	}
 	switch {
 	case !c.note(r, err) || !p.makeRoom(c, min(len(r.Value), maxReplyBytes)):
 	case c.shape == ofProgram:

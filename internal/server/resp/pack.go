@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -55,7 +56,7 @@ func isPackable(name string) bool {
 // mayPack takes a command that has just been built. A value that is destroyed needs the steps of chain.Keeper.
 func (c *conn) mayPack(cmd *command) bool {
 	return cmd.failed == "" && cmd.shape != literal && cmd.shape != oldValue && cmd.verb.packable && cmd.held < maxPackBytes/4 &&
-		cmd.firstKey() != nil && c.server.joined() && (cmd.shape != ofProgram || c.hasCollections())
+		cmd.firstKey() != nil && c.server.joined() && (cmd.shape != ofProgram || c.server.Cluster.ClusterVersion() >= version.Collections)
 }
 
 func (c *command) firstKey() (first []byte) {

@@ -75,6 +75,7 @@ type load struct {
 	upgraded     atomic.Bool // Every node has heard that its upgrade is finished.
 	mail         mail
 	queues       queues
+	orderedReads atomic.Int64 // Pipelines of which two reads or more have been judged.
 
 	probes  []*probe
 	knocks  []*probe     // Their attempts overlap, and are added under mu.
@@ -128,6 +129,9 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 	}
 	for i := range pipelinedKeys {
 		l.tasks.Go(func() { l.keepPiping(ctx, running, i) })
+	}
+	for i := 0; i < orderedSeries && !upgrading; i++ { // Nodes of 0.5.0 order only the commands on one key.
+		l.tasks.Go(func() { l.keepInOrder(ctx, running, i) })
 	}
 	for i := range expiringClients {
 		l.tasks.Go(func() { l.keepExpiring(ctx, running, i) })

@@ -16,6 +16,7 @@ const (
 	Serializable Promise = "transactions are whole and strictly serializable, and a bank keeps its total"
 	Delivers     Promise = "a subscriber gets every confirmed message once and in order, or is closed"
 	KeepsJobs    Promise = "a queue doubles no job, and loses none but to a pop without an answer"
+	InOrder      Promise = "a Redis connection's commands take effect in the order sent, whatever their keys"
 	Available    Promise = "a range that can reach its majorities answers in time"
 	Refuses      Promise = "a range that cannot refuses with a retryable error"
 	StepsDown    Promise = "a leader that cannot reach its majorities steps down"
@@ -29,7 +30,7 @@ const (
 )
 
 // Promises lists those that every run checks.
-var Promises = []Promise{Durable, Linearizable, Serializable, Delivers, KeepsJobs, Expires, Available, Refuses, StepsDown, Sheds, Fenced, Heals, Truthful, Survives}
+var Promises = []Promise{Durable, Linearizable, Serializable, InOrder, Delivers, KeepsJobs, Expires, Available, Refuses, StepsDown, Sheds, Fenced, Heals, Truthful, Survives}
 
 // A Violation is one breach of a promise, at times counted from the run's start.
 type Violation struct {
@@ -58,6 +59,7 @@ type Result struct {
 	ExpiredKeys, Transactions         int
 	RedisTransactions, RedisUndecided int
 	Deliveries, Jobs                  int
+	OrderedReads                      int
 	LongSilences, HealthyStatuses     int
 	LongestSilenceDespiteMajority     time.Duration
 }
@@ -92,6 +94,8 @@ func (r Result) judged(p Promise) bool {
 		return r.Deliveries > 0
 	case KeepsJobs:
 		return r.Jobs > 0
+	case InOrder:
+		return r.OrderedReads > 0
 	case Refuses:
 		return r.WithoutMajority > 0
 	case StepsDown:

@@ -47,6 +47,7 @@ func (l *load) transact(ctx context.Context, i int, rng *rand.Rand) error {
 func (r *run) judgeTransactions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, healTime)
 	defer cancel()
+	r.result.OrderedReads = int(r.load.orderedReads.Load())
 	r.result.Transactions = r.load.transactions.Count(txncheck.Applied)
 	r.result.RedisTransactions, r.result.RedisUndecided = r.load.transactions.CountThroughRedis(txncheck.Applied), r.load.transactions.CountThroughRedis(txncheck.Unknown)
 	db, err := client.Dial(ctx, r.cluster.Addrs())
