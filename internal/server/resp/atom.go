@@ -26,6 +26,8 @@ type atom struct {
 	mayPublish bool // It is a program with that, or with a script.
 	hidesNil   bool // Nil is no reply: it is a pack, or a run of a command that blocks.
 	woken      bool // It is such a run, and not the first.
+
+	behindWrite bool // It is a command that blocks, and its batch has written.
 }
 
 // newAtom returns the command that takes the steps of all members together, if the conditions hold.

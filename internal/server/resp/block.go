@@ -34,6 +34,7 @@ const (
 // block carries out a command that may wait. Each run goes through the pipeline, which writes its reply unless that is nil.
 func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 	p, began := c.pipe, time.Now()
+	cmd.atom.behindWrite = p.amidBatch()
 	if err := wait.Pin(c.readKey); err != nil {
 		return refusing(tryAgain + " " + router.Reason(err))
 	}
@@ -119,7 +120,9 @@ func (c *conn) runBlocked(cmd *command) *command {
 	if err := c.checkAgain(cmd); err != nil {
 		return denying(err)
 	}
-	if c.mustUnblock() { // It ends as an idle connection would, so its library sends the command again on the next.
+	if cmd.atom.behindWrite && c.leaving() {
+		return refusing(tryAgain + " " + nodeIsClosing)
+	} else if c.mustUnblock() { // It ends as an idle connection would, so its library sends the command again on the next.
 		p.stopSending(clientHasLeft)
 		c.quitting = true
 		return replying(nil)

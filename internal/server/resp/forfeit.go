@@ -23,8 +23,8 @@ func (c *conn) awaitCommand(in *bufio.Reader) error {
 			c.readBy = time.Now().Add(quota.ForfeitLook)
 		}
 		_, err := in.Peek(1)
-		waits := keeps || (c.pipe.account.Midway() || c.subscriber != nil) && c.ctx.Err() == nil // No idle limit takes its WATCH or its subscriptions.
-		if !waits || c.access == NoAccess || !errors.Is(err, os.ErrDeadlineExceeded) || c.pipe.hasHungUp() {
+		waits := keeps || c.keeps || c.subscriber != nil // No idle limit takes its WATCH or its subscriptions.
+		if !waits || c.access == NoAccess || !errors.Is(err, os.ErrDeadlineExceeded) || c.pipe.hasHungUp() || c.mustLeave() {
 			c.readBy = time.Time{}
 			return err
 		}

@@ -3,27 +3,41 @@ package resp
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/quota"
+	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
-// whenAskedToLeave runs a test for each reason that a node has to close a sound connection. That of c is the only one.
+// reasonsToLeave has each that a node has to close a sound connection, which must be its only one.
+var reasonsToLeave = map[string]func(*frontend){
+	"shutdown": func(d *frontend) { d.beginStop() },
+	"eviction": func(d *frontend) { d.dial().script("PING => PONG") },
+}
+
+func forOneClient(d *frontend) {
+	d.Quota = quota.NewPool(quota.Limits{Connections: 2, Clients: 1, Bytes: 64 << 20})
+}
+
+// whenAskedToLeave runs a test for each of those.
 func whenAskedToLeave(t *testing.T, test func(t *testing.T, c *client, ask func())) {
-	for name, ask := range map[string]func(*frontend){
-		"shutdown": func(d *frontend) { d.beginStop() },
-		"eviction": func(d *frontend) { d.dial().script("PING => PONG") },
-	} {
+	for name, ask := range reasonsToLeave {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				d := open(t, func(d *frontend) { d.Quota = quota.NewPool(quota.Limits{Connections: 2, Clients: 1, Bytes: 64 << 20}) })
+				d := open(t, forOneClient)
 				test(t, d.dial(), func() { ask(d); time.Sleep(moment) })
 			})
 		})
@@ -57,11 +71,82 @@ func TestAConnectionThatMustLeaveFinishesItsMulti(t *testing.T) {
 }
 
 func TestAConnectionThatMustLeaveBeginsNoFurtherWatch(t *testing.T) {
-	whenAskedToLeave(t, func(t *testing.T, c *client, ask func()) {
-		c.script("WATCH a => OK")
-		ask()
-		c.script("MULTI => OK\nSET a 1 => QUEUED\nEXEC => [OK]\nWATCH a => closed")
+	for exec, want := range map[string]string{"GET a => QUEUED\nEXEC => [nil]": "closed", "SET a 1 => QUEUED\nEXEC => [OK]": "-TRYAGAIN"} {
+		whenAskedToLeave(t, func(t *testing.T, c *client, ask func()) {
+			c.script("WATCH a => OK")
+			ask()
+			c.script("MULTI => OK\n" + exec + "\nWATCH a => " + want)
+		})
+	}
+}
+
+// A library sends all of a pipeline again if a reply is missing, so each must be answered to its end, or else have changed nothing.
+func TestAConnectionThatMustLeaveCutsNoPipeline(t *testing.T) {
+	pipelines := map[string][]string{
+		"long":        slices.Repeat([]string{encode("INCR", "n")}, 20_000),
+		"aligned":     slices.Repeat([]string{"INCR n         \n"}, 20_000), // Each read ends between two commands.
+		"slow":        slices.Repeat([]string{encode("GETSET", "n", "1")}, 20_000),
+		"reads":       append([]string{encode("INCR", "n")}, slices.Repeat([]string{encode("RANGE", "a", "b")}, 5000)...),
+		"transaction": slices.Repeat([]string{encode("MULTI"), encode("incr", "n"), encode("exec")}, 2000),
+		"blocked":     {encode("INCR", "n"), encode("BLPOP", "q", "0"), encode("INCR", "n")},
+	}
+	for reason, ask := range reasonsToLeave {
+		for name, pipeline := range pipelines {
+			t.Run(reason+"/"+name, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					d := open(t, func(d *frontend) {
+						forOneClient(d)
+						d.Backend = slow{d.fake, moment}
+					})
+					c := d.dial()
+					go io.WriteString(c.Conn, strings.Join(pipeline, ""))
+					time.Sleep(3 * moment / 2)
+					ask(d)
+					for i := range pipeline {
+						if reply := c.reply(); reply == "closed" || reply[0] == '-' && reply != "-TRYAGAIN" {
+							t.Fatalf("reply %d is %s", i, reply)
+						}
+					}
+					began := time.Now()
+					c.expect("closed")
+					if took := time.Since(began); took > moment {
+						t.Errorf("it was kept for %v after its batch", took)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAStopServesTheRestOfAPipelineAndOfASlowTransaction(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := open(t, func(d *frontend) {
+			d.Backend, d.StopBy = slow{d.fake, moment}, func() time.Time { return time.Now().Add(8 * time.Second) }
+		})
+		const count = 20_000
+		c, watcher := d.dial(), d.dial()
+		watcher.script("WATCH a => OK")
+		go io.WriteString(c.Conn, strings.Repeat(encode("SET", "n", "1"), count))
+		time.Sleep(3 * moment / 2)
+		d.beginStop()
+		c.expect(append(slices.Repeat([]string{"OK"}, count), "closed")...)
+		time.Sleep(4 * time.Second)
+		watcher.script("MULTI => OK\nSET a 1 => QUEUED\nEXEC => [OK]")
 	})
+}
+
+// A slow Backend takes so long over each request.
+type slow struct {
+	*fake
+	takes time.Duration
+}
+
+func (b slow) StartFor(party admission.Party, req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+	time.AfterFunc(b.takes, func() { b.fake.StartFor(party, req, timeout, done) })
+}
+
+func (b slow) Push(cmd *router.Command, now clock.Time) {
+	time.AfterFunc(b.takes, func() { b.fake.Push(cmd, now) })
 }
 
 func TestAWatchThatIsNeverEndedKeepsItsConnectionOnlyBriefly(t *testing.T) {

@@ -94,6 +94,8 @@ func (c *conn) multi([][]byte) *command {
 	c.transaction = &transaction{quirk: c.quirk}
 	if c.toCache == c.pipe.places+1 {
 		c.transaction.refusal = "EXECABORT " + errCache
+	} else if !c.keeps && c.pipe.account.Dismissed() { // A batch of them would outlast its time.
+		c.transaction.refusal = tryAgain + " " + nodeIsClosing
 	}
 	return ok()
 }
@@ -183,6 +185,8 @@ func (c *conn) watch(keys [][]byte) *command {
 		return refusing(errEarlierExec)
 	case !c.server.joined():
 		return refusing(errNoCluster)
+	case !c.keeps && c.leaving() && c.pipe.amidBatch(): // See noteTransaction.
+		return refusing(tryAgain + " " + nodeIsClosing)
 	}
 	if len(c.watches)+len(keys) > maxWatched {
 		keys = c.dropRepeats(keys)
