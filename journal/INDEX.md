@@ -82,6 +82,7 @@ Written by `go run ./tools/journal`.
 - [Old disks](decisions/old-disks.md)
 - [A node has one budget for trouble, and its calls share lasting connections](decisions/one-budget-for-trouble.md)
 - [The Redis port gives all libraries one final error](decisions/one-final-error.md)
+- [One order for a connection](decisions/one-order-for-a-connection.md)
 - [Run beside one release, and refuse every other build](decisions/one-release-back.md)
 - [A new leader ages its range by the greatest of three bounds](decisions/one-rule-for-age.md)
 - [One sync for a batch](decisions/one-sync.md)
@@ -629,6 +630,7 @@ Written by `go run ./tools/journal`.
 - [After a `scan` in another database, phpredis took a `PONG` for a value or an `OK`](bugs/phpredis-takes-a-pong-for-a-value.md)
 - [phpredis waited for a minute after an `EXEC` that had failed, or took it for a failed `WATCH`](bugs/phpredis-waits-after-a-failed-exec.md)
 - [Another client's `MGET` hung a Redis pipeline, which was then closed](bugs/pipeline-misses-its-wake-up.md)
+- [A pipeline's commands passed each other, and updates were lost](bugs/pipelines-pass-each-other.md)
 - [Pipelines of small commands ran every replica out of memory, again at each start](bugs/pipelines-poison-the-log.md)
 - [After a failed `WATCH`, an unrelated `EXEC` is null](bugs/plain-exec-is-null-after-a-failed-watch.md)
 - [The plan of `recover` showed a leftover like a replica](bugs/plan-hides-a-leftover.md)
@@ -790,6 +792,7 @@ Written by `go run ./tools/journal`.
 - [A small node that was short of CPU passed its limit on memory](bugs/starved-small-node-passes-its-memory.md)
 - [Without a planner, the status called nodes with stalled disks live, and hid their ranges](bugs/status-hides-stalled-disks.md)
 - [Without the system range, `status` can omit an unfinished restore](bugs/status-omits-a-restore.md)
+- [An orderly restart applied part of a pipeline twice](bugs/stop-doubles-a-pipeline.md)
 - [SIGTERM dropped the replies to commands that it had applied](bugs/stop-drops-replies.md)
 - [A node that stops gave go-redis refusals that it does not retry](bugs/stop-is-taken-for-a-stream.md)
 - [A leader whose clock stands still gives stale reads](bugs/stopped-clock-breaks-a-lease.md)
