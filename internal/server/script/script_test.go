@@ -57,6 +57,21 @@ func TestAScriptThatTakesTooLongIsStopped(t *testing.T) {
 	}
 }
 
+// The process stands still for a minute, early in a short script.
+type pausedHost struct{ host }
+
+func (h *pausedHost) Ran() time.Duration { return time.Minute + h.host.Ran() }
+
+func TestAPauseOfTheNodeIsNotChargedToAScript(t *testing.T) {
+	s, err := Compile("for i = 1, 1e4 do end return 1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if reply, err := s.Run(Env{Meter: &Meter{Host: &pausedHost{host{step: time.Microsecond}}}}); string(reply) != ":1\r\n" {
+		t.Errorf("it ends with %q, %v", reply, err)
+	}
+}
+
 // One instruction can compare or hash megabytes, so a thousand of them must not pass between two readings of the clock.
 func TestWorkOnLongStringsIsTimedAsItGoes(t *testing.T) {
 	const long = "local a = ('x'):rep(4e6) local b = a .. 'y' "
