@@ -152,6 +152,9 @@ func (c *Client) scan(ctx context.Context, start, end []byte, limit int, reverse
 				req.Limit = uint32(min(limit-seen, math.MaxInt32))
 			}
 			page, _, err := c.do(ctx, req)
+			if router.MetStuckLock(err) { // A page ends before a lock, so only its first key can meet one.
+				err = &router.LockedError{Key: req.Key, Err: err}
+			}
 			if err != nil {
 				yield(Pair{}, err)
 				return

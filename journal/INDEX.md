@@ -609,6 +609,7 @@ Written by `go run ./tools/journal`.
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
 - [A clock that had gained, and was right again, expired keys early at the next election](bugs/past-gain-comes-back-at-an-election.md)
+- [A pause of the node gave a quick script the error for running too long](bugs/pause-is-charged-to-a-script.md)
 - [A pause of a node made valid passwords fail](bugs/pause-lapses-passwords.md)
 - [A pause of two seconds lost a confirmed Sidekiq job](bugs/pause-loses-a-job.md)
 - [A paused backup lengthens times to live](bugs/paused-backup-lengthens-times-to-live.md)
@@ -757,6 +758,7 @@ Written by `go run ./tools/journal`.
 - [The simulator counted on a node whose messages it still held for 4 s](bugs/simulator-keeps-an-old-queue.md)
 - [The simulator took away the only proof of where a log ends, and blamed the log](bugs/simulator-withholds-the-proof-of-a-logs-end.md)
 - [Skipping a backlog can make a busy range's outage longer than in 0.3.0](bugs/skip-lengthens-an-outage.md)
+- [`scan --skip-unavailable` left out a working range from its first locked key on](bugs/skip-unavailable-stops-at-a-lock.md)
 - [A starved node's longer waits outlasted their reasons](bugs/slack-outlasts-its-reason.md)
 - [Small transactions that read one long value many times stall other ranges](bugs/slices-of-a-value-stall-other-ranges.md)
 - [Slices of short values passed the weighing](bugs/slices-pass-the-weighing.md)

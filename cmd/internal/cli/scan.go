@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/routing/router"
 )
 
 func scanCommand() *cobra.Command {
@@ -31,7 +33,7 @@ A Redis collection shows only its type, such as (Redis hash).
 An empty END means no bound. A scan across ranges is not one snapshot.
 
 A range that is unavailable ends the scan with an error. With --skip-unavailable
-the scan goes on, and names on standard error each span that it left out.`,
+the scan goes on, and names on standard error each span or locked key that it left out.`,
 		Example: "  drover scan user/ user0\n  drover scan '' '' --limit 10\n  drover scan event/ event0 --reverse --limit 1",
 		Args:    ArgCount(2),
 	}
@@ -58,6 +60,7 @@ type scanner struct {
 	out            *bufio.Writer
 	limit, printed int
 	reverse        bool
+	hurried        bool // It has just passed over a locked key.
 }
 
 // print prints the pairs of span. If it fails, it returns the part of span that it did not reach.
@@ -74,15 +77,48 @@ func (s *scanner) print(ctx context.Context, span ranges.Span) (rest ranges.Span
 		if wire.IsHead(pair.Value) {
 			value = "(Redis " + wire.TypeOf(pair.Value) + ")"
 		}
-		if s.reverse {
-			span.End = string(pair.Key)
-		} else {
-			span.Start = string(pair.Key) + "\x00"
-		}
+		span = s.beyond(span, pair.Key)
 		fmt.Fprintf(s.out, "%s\t%s\n", printable(string(pair.Key)), value)
 		s.printed++
 	}
 	return span, nil
+}
+
+// beyond returns what is left of span once the scan has passed key.
+func (s *scanner) beyond(span ranges.Span, key []byte) ranges.Span {
+	if s.reverse {
+		span.End = string(key)
+	} else {
+		span.Start = string(key) + "\x00"
+	}
+	return span
+}
+
+// hurriedWait is how long a scan waits at a locked key that follows another. The client would take seconds for each, and there may be thousands.
+const hurriedWait = 100 * time.Millisecond
+
+// printUnlocked is print, and passes over the keys that a range which is down has locked.
+func (s *scanner) printUnlocked(ctx context.Context, span ranges.Span) (ranges.Span, error) {
+	for {
+		try, cancel := ctx, func() {}
+		if s.hurried {
+			try, cancel = context.WithTimeout(ctx, hurriedWait)
+		}
+		rest, err := s.print(try, span)
+		cancel()
+		if locked, ok := errors.AsType[*router.LockedError](err); ok {
+			fmt.Fprintf(os.Stderr, "skipped %q, which is locked by a range that is unavailable\n", locked.Key)
+			rest, s.hurried = s.beyond(rest, locked.Key), true
+			if s.reverse && len(locked.Key) == 0 { // That is the first key, and an empty end is no bound.
+				return rest, nil
+			}
+		} else if err != nil && s.hurried {
+			s.hurried = rest != span
+		} else {
+			return rest, err
+		}
+		span = rest
+	}
 }
 
 // printAvailable prints span range by range, and passes over those that refuse.
@@ -112,7 +148,7 @@ func (s *scanner) printAvailable(ctx context.Context, t *Target, span ranges.Spa
 		}
 		rest, err := part.Span, part.refusal
 		if err == nil {
-			rest, err = s.print(ctx, part.Span)
+			rest, err = s.printUnlocked(ctx, part.Span)
 		}
 		if ctx.Err() == nil && errors.Is(err, client.ErrNotApplied) {
 			fmt.Fprintf(os.Stderr, "skipped %v, which is unavailable\n", rest)

@@ -301,6 +301,9 @@ func readStep(r *codec.Reader) Step {
 	return s
 }
 
+// StuckLock is the Detail of a refusal with Locked that waiting is unlikely to end.
+const StuckLock = "a key is locked by a transaction whose coordinating range does not answer; see `drover status`"
+
 // ReadsTooMuch is the answer to a transaction that passes MaxOutcomeBytes.
 func ReadsTooMuch() Response {
 	return Response{Code: Invalid, Detail: fmt.Sprintf("the values read would be longer than %d MiB; ask for fewer keys", MaxOutcomeBytes>>20)}

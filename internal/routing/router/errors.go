@@ -47,6 +47,26 @@ func OpenFor(err error) time.Duration {
 	return 0
 }
 
+// MetStuckLock reports whether a call has ended with err after the refusal wire.StuckLock.
+func MetStuckLock(err error) bool {
+	e, ok := errors.AsType[*callError](err)
+	if !ok {
+		return false
+	}
+	why, _ := e.lastErr.(refusal)
+	return why.code == wire.Locked && why.detail == wire.StuckLock
+}
+
+// A LockedError is such an error of a scan, with the key at which that has stopped.
+type LockedError struct {
+	Key []byte
+	Err error
+}
+
+func (e *LockedError) Error() string { return fmt.Sprintf("%v (at %.100q)", e.Err, e.Key) }
+
+func (e *LockedError) Unwrap() error { return e.Err }
+
 func (e *callError) Error() string {
 	text := e.outcome.Error()
 	for _, err := range []error{e.cause, e.lastErr} {

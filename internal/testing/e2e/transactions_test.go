@@ -207,6 +207,12 @@ func TestKeysLockedForALostRangeAreShownAndRecovered(t *testing.T) {
 		t.Errorf("a put of the locked key gives %v", err)
 	}
 	check(t, db.Put(ctx, []byte("y"), nil))
+	check(t, db.Put(ctx, []byte("n"), nil))
+	for order, want := range map[string]string{"--reverse=false": "n\t\ny\t\n", "--reverse": "y\t\nn\t\n"} {
+		if got := c.run("scan", "m", "", "--skip-unavailable", order); got != want {
+			t.Errorf("with %s, a scan of what is available prints %q", order, got)
+		}
+	}
 
 	report := c.recovery(lostFlag([]ranges.NodeID{lost[0].ID(), lost[1].ID()}...), "--yes")
 	if !slices.ContainsFunc(report.Notes, func(note string) bool { return strings.Contains(note, `may be torn: its writes to ["x"]`) }) {

@@ -120,8 +120,6 @@ func (r *resolver) isStuck(in *intent.Intent) bool {
 	return q != nil && r.Now().Sub(q.since) >= stuckAfter
 }
 
-const stuckDetail = "a key is locked by a transaction whose coordinating range does not answer; see `drover status`"
-
 // StuckLocks are the intents, in ranges that one node leads, whose homes have not answered for seconds.
 type StuckLocks struct {
 	mu      sync.Mutex
