@@ -57,6 +57,7 @@ Written by `go run ./tools/journal`.
 - ["Even" rides out a node's lapse](decisions/lapses.md)
 - [A node tells a client all that it leads](decisions/leads.md)
 - [Pacing snapshots by a learned baseline](decisions/learned-pace.md)
+- [A node holds a lease on its grants](decisions/leased-grants.md)
 - [Reads get a share of the CPU, and only the ledger refuses](decisions/ledger-second-pass.md)
 - [One ledger on each node](decisions/ledger.md)
 - [One state for each link](decisions/link-states.md)
@@ -404,6 +405,7 @@ Written by `go run ./tools/journal`.
 - [One expired key made `recover` leave out a part's surviving writes](bugs/expired-key-defeats-a-baseline.md)
 - [A node whose certificate had expired was ready](bugs/expired-node-is-ready.md)
 - [A small transaction is refused as too large, for values that are gone](bugs/expired-values-still-weigh.md)
+- [A failed `drover grant` or `set` applied later, over a newer one](bugs/failed-grant-applies-later.md)
 - [A leader that was moving away handed its range to the same failed successor again and again](bugs/failed-successor-is-chosen-again.md)
 - [A sync of the log failed, and its writes were acknowledged](bugs/failed-sync-is-acknowledged.md)
 - [A disk that fails most reads holds up the node's loop](bugs/failing-reads-stop-the-loop.md)
@@ -853,6 +855,7 @@ Written by `go run ./tools/journal`.
 - [`WATCH` counted a key again each time](bugs/watch-counts-repeats.md)
 - [WATCH missed a key that one script created and deleted](bugs/watch-misses-a-key-that-came-and-went.md)
 - [A script that reads five values starves behind other scripts on its first key](bugs/weighing-starves-a-script.md)
+- [A node went by a withdrawn grant after `drover grant` had returned](bugs/withdrawn-grant-still-works.md)
 - [An old disk serves although a peer that saw it is up](bugs/witness-is-not-asked.md)
 - [A node that woke from a pause ran a `SCRIPT FLUSH` whose client had left](bugs/woken-node-flushes-scripts.md)
 - [A node that wakes from a pause can run the tail of a long pipeline, over later writes](bugs/woken-node-runs-a-pipelines-tail.md)

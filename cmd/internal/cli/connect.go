@@ -212,6 +212,19 @@ func change(ctx context.Context, c api.Cluster, doing string, do func() error) e
 	}
 }
 
+// announce is change for what every node is told. It names those that did not answer, and what they do meanwhile.
+func announce(ctx context.Context, c api.Cluster, doing, meanwhile string, do func() (api.Announced, error)) error {
+	var told api.Announced
+	err := change(ctx, c, doing, func() (err error) {
+		told, err = do()
+		return err
+	})
+	if len(told.Unheard) > 0 {
+		fmt.Fprintf(os.Stderr, "drover: done, but %s did not answer, and %s\n", strings.Trim(fmt.Sprint(told.Unheard), "[]"), meanwhile)
+	}
+	return err
+}
+
 var errNoAnswer = errors.New("no node answers")
 
 // unreachable explains a failure to connect to any node.

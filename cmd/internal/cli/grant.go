@@ -52,7 +52,8 @@ connections too. It has no effect on any other role. The list is the commands th
 		for _, prefix := range write {
 			g.Write = append(g.Write, api.Key(prefix))
 		}
-		return change(ctx, c, "telling the nodes", func() error { return c.Grant(ctx, g) })
+		return announce(ctx, c, "telling the nodes", "will serve no limited credential until back",
+			func() (api.Announced, error) { return c.Grant(ctx, g) })
 	})
 }
 

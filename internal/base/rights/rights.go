@@ -48,7 +48,7 @@ func (r *Rights) Spans(use Use) *ranges.Spans {
 	return &r.Readable
 }
 
-// NotYetKnown is why a node that has just started has a limited credential try again.
+// NotYetKnown is why a node that has just started, or is cut off, has a limited credential try again.
 const NotYetKnown = "this node has yet to hear of the latest grants"
 
 // A Denial says what a credential may not do. It names only what the caller has sent.

@@ -53,9 +53,10 @@ type Cluster interface {
 	// Drain marks a node to be emptied, or takes the mark back, and returns at
 	// once. The node's state becomes Removed when it holds nothing.
 	Drain(ctx context.Context, d DrainRequest) error
-	Set(ctx context.Context, name, value string) error
-	// Grant replaces that of its name. When it returns, every node that is up goes by it.
-	Grant(ctx context.Context, g Grant) error
+	// Set returns when every node that answers has the new value.
+	Set(ctx context.Context, name, value string) (Announced, error)
+	// Grant replaces that of its name. When it returns, no node goes by an earlier one: those that did not answer go by none.
+	Grant(ctx context.Context, g Grant) (Announced, error)
 	// Verify compares the checksums of each range's replicas at one log index.
 	Verify(ctx context.Context) (Verification, error)
 	// Recover rebuilds the ranges that can no longer commit, or says how it would. It needs no
@@ -79,6 +80,7 @@ const (
 	Invalid         Code = "invalid"          // The request makes no sense.
 	NotFound        Code = "not_found"        // It names a node or range that does not exist.
 	Refused         Code = "refused"          // The cluster's state forbids it.
+	Overtaken       Code = "overtaken"        // Another change came first. See WithAfter.
 	Denied          Code = "denied"           // The caller's role forbids it.
 	NotBootstrapped Code = "not_bootstrapped" // The node belongs to no cluster yet.
 	Unavailable     Code = "unavailable"      // Try again.

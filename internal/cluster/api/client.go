@@ -29,6 +29,7 @@ type Client struct {
 	http    *http.Client
 	addrs   []string
 	current atomic.Int32
+	changes atomic.Uint64 // As of the last Status.
 }
 
 var _ Cluster = (*Client)(nil)
@@ -75,6 +76,9 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	s, err := get[Status](ctx, c, "status", nil)
 	if err == nil && s.Planner == 0 {
 		s = c.widestView(ctx, s)
+	}
+	if err == nil {
+		c.changes.Store(s.Changes)
 	}
 	return s, err
 }
@@ -143,11 +147,11 @@ func (c *Client) CancelMove(ctx context.Context, id ranges.RangeID) error {
 }
 
 func (c *Client) PauseMoves(ctx context.Context, paused bool) error {
-	return c.call(ctx, http.MethodPost, "moves/pause", pauseRequest{Paused: paused}, nil)
+	return c.change(ctx, "moves/pause", pauseRequest{Paused: paused}, nil)
 }
 
 func (c *Client) Drain(ctx context.Context, d DrainRequest) error {
-	return c.call(ctx, http.MethodPost, "drain", d, nil)
+	return c.change(ctx, "drain", d, nil)
 }
 
 func (c *Client) Trust(ctx context.Context, req TrustRequest) (trusted Trusted, err error) {
@@ -155,8 +159,9 @@ func (c *Client) Trust(ctx context.Context, req TrustRequest) (trusted Trusted, 
 	return trusted, err
 }
 
-func (c *Client) Set(ctx context.Context, name, value string) error {
-	return c.call(ctx, http.MethodPost, "settings", Setting{Name: name, Value: value}, nil)
+func (c *Client) Set(ctx context.Context, name, value string) (told Announced, err error) {
+	err = c.change(ctx, "settings", Setting{Name: name, Value: value}, &told)
+	return told, err
 }
 
 func (c *Client) Verify(ctx context.Context) (Verification, error) {

@@ -1,9 +1,6 @@
 package api
 
-import (
-	"context"
-	"net/http"
-)
+import "context"
 
 // A Grant has the prefixes of the keys that a name's credentials may use, if their role is limited.
 type Grant struct {
@@ -16,6 +13,7 @@ func (c *Client) Grants(ctx context.Context) ([]Grant, error) {
 	return get[[]Grant](ctx, c, "grants", nil)
 }
 
-func (c *Client) Grant(ctx context.Context, g Grant) error {
-	return c.call(ctx, http.MethodPost, "grants", g, nil)
+func (c *Client) Grant(ctx context.Context, g Grant) (told Announced, err error) {
+	err = c.change(ctx, "grants", g, &told)
+	return told, err
 }

@@ -65,11 +65,11 @@ func Handler(c Cluster) http.Handler {
 	servePost(mux, "recover", c.Recover)
 	servePost(mux, "trust", c.Trust)
 	serveChange(mux, "move", c.Move)
-	serveChange(mux, "grants", c.Grant)
+	servePost(mux, "grants", c.Grant)
 	serveChange(mux, "drain", c.Drain)
 	serveChange(mux, "moves/cancel", func(ctx context.Context, r cancelRequest) error { return c.CancelMove(ctx, r.Range) })
 	serveChange(mux, "moves/pause", func(ctx context.Context, r pauseRequest) error { return c.PauseMoves(ctx, r.Paused) })
-	serveChange(mux, "settings", func(ctx context.Context, s Setting) error { return c.Set(ctx, s.Name, s.Value) })
+	servePost(mux, "settings", func(ctx context.Context, s Setting) (Announced, error) { return c.Set(ctx, s.Name, s.Value) })
 	servePost(mux, "upgrade/finish", func(ctx context.Context, _ struct{}) (finishResult, error) {
 		reached, err := c.FinishUpgrade(ctx)
 		return finishResult{reached}, err
@@ -88,7 +88,7 @@ type query struct {
 
 func parseQuery(values url.Values) (query, error) {
 	q := query{Values: values, numbers: map[string]uint64{}}
-	for _, name := range []string{"id", "bands", "range", "node", "limit"} {
+	for _, name := range []string{"id", "bands", "range", "node", "limit", "after"} {
 		if text := values.Get(name); text != "" {
 			n, err := strconv.ParseUint(text, 10, 63)
 			if err != nil {
@@ -124,7 +124,14 @@ func servePost[In, Out any](mux *http.ServeMux, path string, op func(context.Con
 			WriteError(w, Errorf(Invalid, "the request is not the JSON that %s takes in version %v: %v", r.URL.Path, version.Binary, err))
 			return
 		}
-		out, err := op(r.Context(), in)
+		ctx := r.Context()
+		if q, err := parseQuery(r.URL.Query()); err != nil {
+			WriteError(w, err)
+			return
+		} else if after, given := q.numbers["after"]; given {
+			ctx = WithAfter(ctx, after)
+		}
+		out, err := op(ctx, in)
 		answer(w, out, err)
 	})
 }
@@ -146,6 +153,7 @@ var statusOf = map[Code]int{
 	Invalid:         http.StatusBadRequest,
 	NotFound:        http.StatusNotFound,
 	Refused:         http.StatusConflict,
+	Overtaken:       http.StatusPreconditionFailed,
 	Denied:          http.StatusForbidden,
 	NotBootstrapped: http.StatusServiceUnavailable,
 	Unavailable:     http.StatusServiceUnavailable,

@@ -55,6 +55,9 @@ type Status struct {
 	Moves       MoveCounts    `json:"moves"`
 	Nodes       []Node        `json:"nodes"` // By ID.
 
+	// Changes counts the operators' changes. One that is posted with ?after=N applies only while this is N.
+	Changes uint64 `json:"changes,omitempty"`
+
 	// Closed says why user ranges refuse clients even if they commit. It is empty if they do not.
 	Closed string `json:"closed,omitempty"`
 

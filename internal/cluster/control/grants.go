@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 
-	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/rights"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -18,14 +17,17 @@ func (o *Operator) Grants(context.Context) ([]api.Grant, error) {
 }
 
 // Grant implements api.Cluster. It tries the change on this node's list first, since an older planner would not know the call.
-func (o *Operator) Grant(ctx context.Context, g api.Grant) error {
+func (o *Operator) Grant(ctx context.Context, g api.Grant) (api.Announced, error) {
 	if err := o.agent.ready(); err != nil {
-		return err
+		return api.Announced{}, err
 	} else if err := o.agent.MemberList().Next().Grant(g); err != nil {
-		return err
+		return api.Announced{}, err
 	}
-	_, err := onPlanner(ctx, o.agent, callGrant, g)
-	return err
+	told, err := command(ctx, o.agent, callGrant, g)
+	if err != nil || len(told.Unheard) == 0 || o.agent.cfg.Keys == nil { // Without certificates, nobody has a role.
+		return api.Announced{Unheard: told.Unheard}, err
+	}
+	return o.agent.outlastLeases(ctx, told.List, told.Unheard)
 }
 
 // A rightsTable has the grants of one member list.
@@ -34,17 +36,9 @@ type rightsTable struct {
 	byName map[string]*rights.Rights
 }
 
-// knowsGrants is false while the member list may be from before the node was down.
-func (a *Agent) knowsGrants() bool {
-	if since := a.listening.Load(); !a.link.hasList.Load() && since != 0 && clock.Now().Sub(clock.Time(since)) >= remindTime {
-		a.link.hasList.Store(true)
-	}
-	return a.link.hasList.Load()
-}
-
-// RightsOf returns what a name with the role limited may do, or nil if the node cannot tell yet. It never blocks.
+// RightsOf returns what a name with the role limited may do, or nil if the node cannot tell just now. It never blocks.
 func (a *Agent) RightsOf(name string) *rights.Rights {
-	known := a.knowsGrants() // Before the list, which may arrive meanwhile.
+	known := a.lease.holds() // Before the list, which may arrive meanwhile.
 	list, table := a.MemberList(), a.rights.Load()
 	if list == nil || !known {
 		return nil

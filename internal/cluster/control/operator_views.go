@@ -191,24 +191,24 @@ func (o *Operator) Settings(ctx context.Context) ([]api.Setting, error) {
 	return list, err
 }
 
-// Set implements api.Cluster. When it returns, every node that is up has the
+// Set implements api.Cluster. When it returns, every node that answers has the
 // new value: the operator's next command may depend on it.
-func (o *Operator) Set(ctx context.Context, name, value string) error {
+func (o *Operator) Set(ctx context.Context, name, value string) (api.Announced, error) {
 	if err := membership.Check(name, value); err != nil {
-		return err
+		return api.Announced{}, err
 	}
-	_, err := onPlanner(ctx, o.agent, callSet, api.Setting{Name: name, Value: value})
-	return err
+	told, err := command(ctx, o.agent, callSet, api.Setting{Name: name, Value: value})
+	return api.Announced{Unheard: told.Unheard}, err
 }
 
 // PauseMoves implements api.Cluster.
 func (o *Operator) PauseMoves(ctx context.Context, paused bool) error {
-	_, err := onPlanner(ctx, o.agent, callPause, paused)
+	_, err := command(ctx, o.agent, callPause, paused)
 	return err
 }
 
 // Drain implements api.Cluster.
 func (o *Operator) Drain(ctx context.Context, d api.DrainRequest) error {
-	_, err := onPlanner(ctx, o.agent, callDrain, d)
+	_, err := command(ctx, o.agent, callDrain, d)
 	return err
 }

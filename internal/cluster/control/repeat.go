@@ -33,7 +33,14 @@ var onRepeat = map[string]rpc.Repeat{
 	string(callRelayJoin):  rpc.Idempotent,
 	string(callSet):        rpc.Idempotent,
 
+	// A repeat of these is overtaken by the first, and the operator's client begins again.
+	string(conditional(callDrain)): rpc.Idempotent,
+	string(conditional(callGrant)): rpc.Idempotent,
+	string(conditional(callPause)): rpc.Idempotent,
+	string(conditional(callSet)):   rpc.Idempotent,
+
 	// These only read.
+	string(callConfirm):   rpc.Idempotent,
 	string(callCountKeys): rpc.Idempotent,
 	string(callCursor):    rpc.Idempotent,
 	string(callDescribe):  rpc.Idempotent,

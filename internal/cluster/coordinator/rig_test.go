@@ -115,7 +115,7 @@ func (e env) Submit(_ context.Context, req *wire.Request) (wire.Response, error)
 	return wire.Response{}, nil
 }
 
-func (env) Announce(context.Context, []ranges.NodeID, *membership.List) {}
+func (env) Announce(context.Context, []ranges.NodeID, *membership.List) []ranges.NodeID { return nil }
 
 func (e env) Hello(_ context.Context, addr string) (Hello, error) {
 	if h, ok := e.listeners[addr]; ok {

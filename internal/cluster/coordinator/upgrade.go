@@ -37,7 +37,7 @@ func (c *Coordinator) Raise(ctx context.Context, req RaiseRequest) error {
 		return nil
 	})
 	if err == nil {
-		c.announce(ctx)
+		c.Announce(ctx)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/certs"
@@ -13,6 +14,8 @@ import (
 const (
 	maxGrants, maxGrantsBytes   = 1000, 128 << 10 // Every node is sent all of them with each change of the list.
 	maxPrefixes, maxPrefixBytes = 32, 256         // Each script takes its caller's along.
+
+	maxWitnesses = 15 // Every node may call each of them.
 )
 
 // Grant replaces what a name may do. A grant of nothing removes the name.
@@ -52,4 +55,27 @@ func checkGrant(g api.Grant) error {
 		}
 	}
 	return nil
+}
+
+// Listening returns the members that may run at their addresses, and so may serve clients.
+func (r *List) Listening() (ids []ranges.NodeID) {
+	for _, m := range r.Members {
+		if !m.Gone() && !m.Displaced {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// Witnesses returns the members that a node without a planner asks whether its grants are current. The oldest change the least.
+func (r *List) Witnesses() []ranges.NodeID {
+	all := slices.DeleteFunc(r.Listening(), func(id ranges.NodeID) bool { return r.Edit(id).Retired })
+	return all[:min(len(all), maxWitnesses)]
+}
+
+// MostWitnessesAmong reports whether some nodes include more than half of the Witnesses.
+func (r *List) MostWitnessesAmong(some []ranges.NodeID) bool {
+	all := r.Witnesses()
+	others := slices.DeleteFunc(slices.Clone(all), func(id ranges.NodeID) bool { return slices.Contains(some, id) })
+	return 2*len(others) < len(all)
 }

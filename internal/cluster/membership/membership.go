@@ -102,6 +102,9 @@ type List struct {
 	// Grants are in the order of their names. Grant replaces the slice, so Next need not copy it.
 	Grants []api.Grant `json:"grants,omitempty"`
 
+	// Changes counts the operators' changes of grants, settings, drains and Paused, from version.CountedChanges on. See api.WithAfter.
+	Changes uint64 `json:"changes,omitempty"`
+
 	// Restore is for a status, or a recovery, without the system range.
 	Restore RestoreCopy `json:"restore,omitzero"`
 }

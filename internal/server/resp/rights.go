@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -72,6 +73,9 @@ type holder struct {
 	credential string // For the log.
 	name       string // Of its grant.
 	limited    bool
+
+	rights *rights.Rights // The last that awaitRights has found.
+	unsure bool           // Its latest call found none.
 }
 
 // admit gives the connection what an Authenticator has answered.
@@ -79,8 +83,28 @@ func (c *conn) admit(access Access) {
 	c.access, c.holder.limited = min(access, ReadWrite), access == Limited
 }
 
-// rights returns those of a Limited connection, as they are now.
-func (c *conn) rights() *rights.Rights { return c.server.rightsOf(c.holder.name) }
+// awaitRights returns those of a Limited connection, as they are now, or nil if the node cannot tell. One that has just woken
+// soon can, and few libraries would try again. A connection that has waited in vain does not wait again.
+func (c *conn) awaitRights() *rights.Rights {
+	r := c.server.Rights(c.holder.name)
+	if r == nil && !c.holder.unsure {
+		c.pipe.pause()
+		for began := time.Now(); r == nil && time.Since(began) < c.server.budget/2; r = c.server.Rights(c.holder.name) {
+			time.Sleep(roomRecheck / 5)
+		}
+		c.pipe.resume()
+	}
+	c.holder.rights, c.holder.unsure = cmp.Or(r, c.holder.rights), r == nil
+	return r
+}
+
+// rights returns those by which the latest command was judged.
+func (c *conn) rights() *rights.Rights {
+	if c.holder.rights != nil {
+		return c.holder.rights
+	}
+	return c.server.rightsOf(c.holder.name)
+}
 
 func (s *server) rightsOf(name string) *rights.Rights {
 	if r := s.Rights(name); r != nil {
@@ -116,7 +140,7 @@ func (c *conn) buildWithinRights(v *verb, args [][]byte) *command {
 		}
 		return v.build(c, args)
 	}
-	r := c.server.Rights(c.holder.name)
+	r := c.awaitRights()
 	if r == nil {
 		return refusing(tryAgain + " " + rights.NotYetKnown)
 	} else if len(r.Readable) == 0 { // So no program takes rights along before the cluster has grants, when its leader might not know them.
@@ -158,7 +182,7 @@ func (s *subscriber) mayHear(channel []byte) bool {
 
 // checkAgain judges a command that has been blocked.
 func (c *conn) checkAgain(cmd *command) error {
-	if !c.holder.limited {
+	if !c.holder.limited || c.awaitRights() == nil { // Then its next run is refused for now.
 		return nil
 	}
 	return confine(cmd, reaches[cmd.atom.call.verb.name], c.rights())

@@ -204,7 +204,8 @@ func (w *watcher) layOut(ctx context.Context, layout workload.Layout) error {
 		if err != nil {
 			return err
 		}
-		return w.admin.Set(ctx, "keep-whole", fmt.Sprint(uint64(hot.ID)))
+		_, err = w.admin.Set(ctx, "keep-whole", fmt.Sprint(uint64(hot.ID)))
+		return err
 	})
 }
 

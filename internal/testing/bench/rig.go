@@ -191,7 +191,7 @@ func (r *rig) untilCrash(ctx context.Context) (context.Context, func()) {
 
 func (r *rig) configure(ctx context.Context, settings map[string]string) error {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		if err := retry(ctx, answerIn, func(ctx context.Context) error { return r.admin.Set(ctx, name, settings[name]) }); err != nil {
+		if err := retry(ctx, answerIn, func(ctx context.Context) error { _, err := r.admin.Set(ctx, name, settings[name]); return err }); err != nil {
 			return fmt.Errorf("set %s: %w", name, err)
 		}
 	}

@@ -58,7 +58,7 @@ func (r *run) bootstrap(ctx context.Context) error {
 				return errors.Join(err, fmt.Errorf("it has %d nodes and %d ranges short of voters", len(status.Nodes), status.UnderReplicated))
 			}
 			for _, s := range settings {
-				if err := c.Set(ctx, s[0], s[1]); err != nil {
+				if _, err := c.Set(ctx, s[0], s[1]); err != nil {
 					return err
 				}
 			}

@@ -50,7 +50,8 @@ func (r *run) setReplicas(ctx context.Context) error {
 		return nil
 	}
 	err := r.operate(ctx, adminTimeout, func(ctx context.Context, c api.Cluster) error {
-		return c.Set(ctx, "replicas", strconv.Itoa(r.replicas()))
+		_, err := c.Set(ctx, "replicas", strconv.Itoa(r.replicas()))
+		return err
 	})
 	r.replication.unset = err != nil
 	return err

@@ -14,7 +14,7 @@ func TestALongSettingDoesNotPinTheSystemRange(t *testing.T) {
 	c := start(t, localcluster.Options{Nodes: 4})
 	admin := c.Admin()
 	defer admin.Close()
-	if err := admin.Set(testContext(t), "keep-whole", strings.Repeat("1000000001,", 100_000)+"2"); err != nil {
+	if _, err := admin.Set(testContext(t), "keep-whole", strings.Repeat("1000000001,", 100_000)+"2"); err != nil {
 		return // Refusing it is right.
 	}
 	holders, _ := c.systemNodes(1)
