@@ -75,8 +75,18 @@ func (m Misfits) String() string {
 	return strings.Join(parts, "; ")
 }
 
-// Run looks at every key before it writes any.
+// Run looks at every key before it writes any. However it fails, it says if the source has evicted keys, of which a second run would know nothing.
 func (c Copy) Run(ctx context.Context) (Result, error) {
+	result, err := c.run(ctx)
+	if err != nil && ctx.Err() == nil && c.From.first.evicts() && !errors.Is(err, errEvicted) {
+		if _, later := c.From.checkStanding(ctx); errors.Is(later, errEvicted) {
+			err = fmt.Errorf("%w; and %w", err, later)
+		}
+	}
+	return result, err
+}
+
+func (c Copy) run(ctx context.Context) (Result, error) {
 	defer context.AfterFunc(ctx, func() { c.From.Close() })() // The library heeds only deadlines while it awaits a reply.
 	c.From.collections = c.Collections
 	shard, others, err := c.From.extent(ctx)
@@ -116,15 +126,15 @@ func (c Copy) Run(ctx context.Context) (Result, error) {
 		return Result{}, fmt.Errorf("%w; the copy is unfinished, and the same command with --add finishes it, unless the source has restarted or failed over", err)
 	case len(result.LeftOut) > 0 && !c.SkipUnsupported:
 		return Result{}, fmt.Errorf("%s has gained keys that Drover cannot hold (%v), so only the others were copied; stop its writers", c.From.Name, result.LeftOut)
-	case c.From.evicted() > 0:
-		return Result{}, fmt.Errorf("%s has evicted %d keys meanwhile, for lack of memory, and the copy may lack them; all others were copied", c.From.Name, c.From.evicted())
 	}
 	result.OtherDatabases = others
 	return result, nil
 }
 
 func (c Copy) mayBegin(ctx context.Context, shard bool) error {
-	if c.Add {
+	if first := c.From.first; first.evicts() && !first.isReplica() && first.room() < leastRoom {
+		return fmt.Errorf("%s is full, and reading it would make it evict keys; raise its maxmemory by a few megabytes", c.From.Name)
+	} else if c.Add {
 		return nil
 	} else if shard {
 		return fmt.Errorf("%s has only its own slots of a Redis Cluster; run this with --add for each primary", c.From.Name)

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -19,8 +20,9 @@ import (
 const (
 	pageKeys       = 1000
 	pageBytes      = 16 << 20
-	leastPageBytes = 8 << 10 // It fits the buffer that every connection has anyway.
-	forever        = -1      // As PTTL says it.
+	leastPageBytes = 8 << 10   // It fits the buffer that every connection has anyway.
+	leastRoom      = 512 << 10 // For a connection, and the names and types of a page of keys.
+	forever        = -1        // As PTTL says it.
 )
 
 var errURL = errors.New("the URL is not redis://[USER:PASSWORD@]HOST:PORT[/DB]; a password with punctuation can go in REDISCLI_AUTH")
@@ -32,7 +34,8 @@ type Source struct {
 	first standing // When extent asked.
 	last  standing
 
-	collections bool // The target can take them.
+	collections bool        // The target can take them.
+	fieldsLast  atomic.Bool // It has no times to live for the fields of hashes.
 }
 
 type entry struct {
@@ -115,6 +118,9 @@ func (s *Source) walk(ctx context.Context, values bool, visit func([]entry) erro
 			if err == nil {
 				page, err = page[n:], visit(page[:n])
 			}
+			if err == nil && len(page) > 0 && s.last.evicts() {
+				_, err = s.checkStanding(ctx)
+			}
 		}
 		if err == nil {
 			_, err = s.checkStanding(ctx)
@@ -150,12 +156,12 @@ func (s *Source) describe(ctx context.Context, keys []string) ([]entry, error) {
 func (s *Source) fill(ctx context.Context, page []entry) (n int, err error) {
 	pipe := s.db.Pipeline()
 	values, ttls := map[int]*redis.StringCmd{}, map[int]*redis.Cmd{}
-	for bytes, room := int64(0), s.last.pageBytes(); n < len(page) && bytes < room; n++ {
+	for bytes, room := int64(0), s.last.pageBytes(); n < len(page) && (bytes == 0 || bytes+page[n].size <= room); n++ {
 		if e := page[n]; e.isCollection() {
 			bytes += pageBytes / collectionsAtOnce // Its size is not known yet.
 		} else if e.objection() == "" {
-			values[n], ttls[n] = pipe.Get(ctx, e.key), pipe.Do(ctx, "pttl", e.key)
-			bytes += e.size
+			ttls[n], values[n] = pipe.Do(ctx, "pttl", e.key), pipe.Get(ctx, e.key) // No command follows a value that alone is too large for the room.
+			bytes += e.size + 1
 		}
 	}
 	_, _ = pipe.Exec(ctx) // Each command has its own error.

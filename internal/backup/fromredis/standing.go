@@ -3,6 +3,7 @@ package fromredis
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 var (
 	errRestarted  = errors.New("the source has restarted, or another server has taken its place")
 	errFailedOver = errors.New("the source has failed over, and its keys may have been replaced")
+	errEvicted    = errors.New("the source has evicted keys meanwhile, for lack of memory")
 	errCutOff     = errors.New("the source is a replica that has lost its primary, so its keys may be old; copy from the primary")
 )
 
@@ -36,10 +38,20 @@ func (s standing) number(field string) int64 {
 	return n
 }
 
+// evicts reports whether the server drops keys when it lacks memory.
+func (s standing) evicts() bool {
+	return s.number("maxmemory") > 0 && s["maxmemory_policy"] != "noeviction"
+}
+
+// room is how much more memory such a server may take.
+func (s standing) room() int64 {
+	return s.number("maxmemory") - s.number("used_memory") + s.number("mem_not_counted_for_evict")
+}
+
 // pageBytes is how much to ask for at once. Redis counts replies that wait toward its maxmemory, and evicts keys to make room for them.
 func (s standing) pageBytes() int64 {
-	if limit := s.number("maxmemory"); limit > 0 && s["maxmemory_policy"] != "noeviction" {
-		return min(max((limit-s.number("used_memory"))/4, leastPageBytes), pageBytes)
+	if s.evicts() {
+		return min(max(s.room()/4, leastPageBytes), pageBytes)
 	}
 	return pageBytes
 }
@@ -55,6 +67,8 @@ func (s standing) follows(first standing) error {
 		return errFailedOver
 	case s.isReplica() && s["master_link_status"] != "up":
 		return errCutOff
+	case changed("evicted_keys"):
+		return fmt.Errorf("%w: %d are lost, so raise its maxmemory", errEvicted, s.number("evicted_keys")-first.number("evicted_keys"))
 	}
 	return nil
 }
@@ -66,11 +80,6 @@ func (s *Source) checkStanding(ctx context.Context) (standing, error) {
 	}
 	s.last = standingIn(info)
 	return s.last, s.last.follows(s.first)
-}
-
-// evicted returns how many keys the server has dropped for lack of memory since the copy began.
-func (s *Source) evicted() int64 {
-	return s.last.number("evicted_keys") - s.first.number("evicted_keys")
 }
 
 // awaitPrimary waits until a replica hears from its primary, which pings it every ten seconds.

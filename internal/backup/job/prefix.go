@@ -31,9 +31,9 @@ type PrefixRestored struct {
 	Resumed bool            `json:"resumed"`
 }
 
-// RestorePrefix loads the keys of the backup at cfg.URL that have a prefix into a cluster that serves, or resumes doing so.
+// RestorePrefix loads the keys of the backup at cfg.URL that have a prefix into a cluster that serves, or begins that again.
 // It changes nothing before it has read and checked all that it will load, and never changes a key that exists.
-// Its record in the system range says which parts are loaded, and keeps the pages of collections from being taken for garbage.
+// Its record in the system range keeps the pages of collections from being taken for garbage.
 func RestorePrefix(ctx context.Context, cfg Config, p Prefix) (PrefixRestored, error) {
 	if err := cfg.Status.Version.Require(version.PrefixRestores, "--prefix"); err != nil {
 		return PrefixRestored{}, err
@@ -57,7 +57,7 @@ func RestorePrefix(ctx context.Context, cfg Config, p Prefix) (PrefixRestored, e
 	}
 	j.loaded.Unsure = resumed // The nodes may still be at work for the last run.
 	if err := r.loadPrefix(ctx); err != nil && resumable(err) {
-		return PrefixRestored{}, fmt.Errorf("%w; the restore is unfinished, and the same command resumes it", err)
+		return PrefixRestored{}, fmt.Errorf("%w; the restore is unfinished, and the same command finishes it", err)
 	} else if err != nil {
 		return PrefixRestored{}, err
 	}
@@ -78,14 +78,14 @@ func (r *restore) preparePrefix(ctx context.Context, p Prefix) (mine worker.Rest
 		return mine, false, fmt.Errorf("a restore with %v from the backup %s is unfinished: resume that, or give it up with `drover restore --dismiss`", last.Selection, last.Backup)
 	case !resumed && found.Key != nil && !p.Add:
 		return mine, false, fmt.Errorf("the cluster has keys under %q, such as %.40q: restore --into another prefix, or give --add to restore only those that it lacks", p.Into, *found.Key)
-	case resumed && last.Recovery == r.recovery: // A recovery may have lost keys that were loaded.
-		last.Run = rand.Uint64()
-		r.found, err = r.examine(ctx, r.manifest, last)
-		return last, true, err
 	}
+	// An earlier run's parts are loaded again, since the operator may have cleared the prefix, or a recovery have lost keys.
 	mine = worker.Restore{
 		Backup: r.manifest.ID, Run: rand.Uint64(), Recovery: r.recovery,
 		Selection: &worker.Selection{Prefix: p.From, Into: p.Into, Copy: tree.Copy(rand.Uint64())},
+	}
+	if found.Key != nil {
+		r.present = map[int]worker.Bits{}
 	}
 	r.found, err = r.examine(ctx, r.manifest, mine)
 	if err != nil {

@@ -46,6 +46,9 @@ type loader struct {
 	margin  time.Duration // The most that that has gained since.
 	expired int64         // Keys left out.
 
+	present Bits // See PartRequest.
+	records int  // So far.
+
 	written, kept int64 // Of a Selection.
 	unsure        bool  // See PartResult.
 
@@ -54,7 +57,7 @@ type loader struct {
 }
 
 func newLoader(req PartRequest, agreed func(own clock.Time) clock.Time) *loader {
-	return &loader{run: req.Run, only: req.Selection, age: req.Age, asked: agreed(req.AgedAt()), agreed: agreed}
+	return &loader{run: req.Run, only: req.Selection, present: req.Present, age: req.Age, asked: agreed(req.AgedAt()), agreed: agreed}
 }
 
 // A put is one write of a batch. It implements router.Receiver.
@@ -87,8 +90,12 @@ func (p *put) Receive(resp wire.Response, err error) {
 }
 
 func (l *loader) add(ctx context.Context, r archive.Record) error {
-	p := l.only.putOf(r)
-	if p == nil {
+	p, isPresent := l.only.putOf(r), l.present.Has(l.records)
+	l.records++
+	if p != nil && isPresent && !p.hidden {
+		l.kept++
+	}
+	if p == nil || isPresent {
 		return nil
 	}
 	l.batch = append(l.batch, p)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -143,4 +144,30 @@ func (w *Worker) checkPrefix(ctx context.Context, into api.Key) (v PrefixVacancy
 // swapPrefix is swapRestore for the record of a Selection.
 func (w *Worker) swapPrefix(ctx context.Context, change RestoreChange) (rpc.None, error) {
 	return rpc.None{}, w.swapRecord(ctx, api.PrefixRestoreKey, change)
+}
+
+// findPresent returns the records of a part whose keys the cluster has. A restore looks at all parts before it loads any,
+// so no key that a client deletes while it loads comes back for that reason.
+func (w *Worker) findPresent(ctx context.Context, req PartRequest, content []byte) (present Bits, _ error) {
+	const keysAtOnce = 1000
+	db := w.cfg.Node.NewRouter()
+	defer db.Close()
+	scan := wire.Request{Op: wire.Scan, End: []byte(ranges.Prefixed(string(req.Selection.Into)).End), Limit: keysAtOnce, Options: wire.Options{Flags: wire.KeysOnly}}
+	var page wire.Response
+	place := -1
+	err := req.Part.Read(content, func(r archive.Record) (err error) {
+		place++
+		key, isPage := req.Selection.place(r)
+		if key == nil || isPage {
+			return nil
+		} else if scan.Key == nil || len(page.Resume) > 0 && bytes.Compare(key, page.Resume) >= 0 {
+			scan.Key = key
+			page, err = settled(db.Do(ctx, scan))
+		}
+		if _, found := slices.BinarySearchFunc(page.Pairs, key, func(p wire.Pair, key []byte) int { return bytes.Compare(p.Key, key) }); found {
+			present.Set(place)
+		}
+		return err
+	})
+	return present, err
 }

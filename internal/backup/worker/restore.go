@@ -31,7 +31,7 @@ type Restore struct {
 	// Run identifies the command that owns the restore. A command that resumes it takes it over.
 	Run uint64 `json:"run"`
 	// Loaded has a bit for each part that is in the cluster, by its place in the index. See Has.
-	Loaded []byte `json:"loaded"`
+	Loaded Bits `json:"loaded"`
 	// Complete says that all parts are loaded, so that nothing more may be written.
 	Complete bool `json:"complete"`
 	// Recovery is the cluster's latest when the run began. A later one may have lost keys that were loaded, so the run ends there.
@@ -46,25 +46,34 @@ type Restore struct {
 	// Selection is set if only a prefix is restored. Such a record is kept under api.PrefixRestoreKey, and has no gate.
 	Selection *Selection `json:"selection,omitempty"`
 	// Unpaged is the Loaded with which its second pass begins.
-	Unpaged []byte `json:"unpaged,omitempty"`
+	Unpaged Bits `json:"unpaged,omitempty"`
 }
 
 // Opening reports whether clients are being let in again. Nothing may be loaded any more.
 func (r Restore) Opening() bool { return r.Backup != "" && r.Gate != 0 && !r.Gate.Closed() }
 
 // Has reports whether a part has been loaded.
-func (r Restore) Has(part int) bool {
-	return part/8 < len(r.Loaded) && r.Loaded[part/8]&(1<<(part%8)) != 0
-}
+func (r Restore) Has(part int) bool { return r.Loaded.Has(part) }
 
 // With returns a copy of r in which the parts have been loaded too.
 func (r Restore) With(parts []int) Restore {
 	r.Loaded = bytes.Clone(r.Loaded)
 	for _, part := range parts {
-		r.Loaded = append(r.Loaded, make([]byte, max(0, part/8+1-len(r.Loaded)))...)
-		r.Loaded[part/8] |= 1 << (part % 8)
+		r.Loaded.Set(part)
 	}
 	return r
+}
+
+// Bits are a set of places in a list.
+type Bits []byte
+
+// Has reports whether a place is in the set.
+func (b Bits) Has(place int) bool { return place/8 < len(b) && b[place/8]&(1<<(place%8)) != 0 }
+
+// Set adds a place.
+func (b *Bits) Set(place int) {
+	*b = append(*b, make([]byte, max(0, place/8+1-len(*b)))...)
+	(*b)[place/8] |= 1 << (place % 8)
 }
 
 // Equal reports whether two records are the same.
@@ -233,6 +242,8 @@ type PartRequest struct {
 	Since   clock.Time    `json:",omitempty"`
 
 	Selection *Selection `json:",omitempty"` // That of the Restore.
+	Looks     bool       `json:",omitempty"` // For CheckPart of a Selection: its target has keys, so find which.
+	Present   Bits       `json:",omitempty"` // For LoadPart: what CheckPart has found. Those records are left out.
 }
 
 // AgedAt returns a time on this machine's clock at which Age held.
@@ -250,9 +261,10 @@ type PartResult struct {
 	Survey *Survey `json:",omitempty"` // From CheckPart of version 0.6.0 or later.
 
 	// The rest is only of a Selection. A collection counts as one key.
-	Keys  int64 `json:",omitempty"` // That CheckPart has found, or LoadPart has written.
-	Kept  int64 `json:",omitempty"` // That LoadPart has found in the cluster.
-	Paged bool  `json:",omitempty"` // CheckPart has found work for the second pass.
+	Keys    int64 `json:",omitempty"` // That CheckPart has found, or LoadPart has written.
+	Kept    int64 `json:",omitempty"` // That LoadPart has found in the cluster.
+	Paged   bool  `json:",omitempty"` // CheckPart has found work for the second pass.
+	Present Bits  `json:",omitempty"` // The records whose keys CheckPart has found in the cluster.
 	// Unsure says that LoadPart has sent a write again whose first try may yet apply.
 	Unsure bool `json:",omitempty"`
 }
@@ -267,6 +279,9 @@ func (r *PartResult) Add(more PartResult) {
 func (w *Worker) checkPart(ctx context.Context, req PartRequest) (found PartResult, err error) {
 	err = w.withPart(ctx, req, func(content []byte) error {
 		found, err = Examine(req.Part, content, req.Selection)
+		if err == nil && req.Looks {
+			found.Present, err = w.findPresent(ctx, req, content)
+		}
 		return err
 	})
 	return found, err

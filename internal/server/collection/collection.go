@@ -108,6 +108,8 @@ func (cmd *Command) Keys(args [][]byte) [][]byte {
 		return counted(args[1:])
 	case "zunionstore", "zinterstore", "zdiffstore":
 		return slices.Concat(args[:1], counted(args[1:]))
+	case "xinfo":
+		return args[1:]
 	case "xread":
 		keys, _ := streamsOf(args)
 		return keys

@@ -257,3 +257,22 @@ func TestEntriesOfAnotherKindGiveAtWorstAnError(t *testing.T) {
 		t.Error("no damage was noticed")
 	}
 }
+
+func TestAStreamTellsItsLastIDAlthoughTheEntryIsGone(t *testing.T) {
+	d := newDatabase(t, 0)
+	const info = "*10 $6 length :%d $17 last-generated-id $3 7-4 $6 groups :0 $11 first-entry %[2]s $10 last-entry %[2]s "
+	for _, step := range [][2]string{
+		{"XINFO STREAM x", "-ERR no such key "},
+		{"XADD x 7-3 f v", "$3 7-3 "},
+		{"XADD x 7-4 f v", "$3 7-4 "},
+		{"XDEL x 7-4", ":1 "},
+		{"XINFO STREAM x", fmt.Sprintf(info, 1, "*2 $3 7-3 *2 $1 f $1 v")},
+		{"XDEL x 7-3", ":1 "},
+		{"XINFO STREAM x", fmt.Sprintf(info, 0, "$-1")},
+	} {
+		reply, err := d.try(strings.Fields(step[0])...)
+		if got := strings.ReplaceAll(string(AppendReply(nil, reply, false)), "\r\n", " "); err != nil || got != step[1] {
+			t.Errorf("%s => %s, %v", step[0], got, err)
+		}
+	}
+}

@@ -281,7 +281,7 @@ func TestRandomCommandsGetTheRepliesOfRedis(t *testing.T) {
 		}
 	}
 	for _, cmd := range Commands() {
-		if succeeded[cmd.Name] < 50 {
+		if succeeded[cmd.Name] < 50 && cmd.Name != "xinfo" { // That leaves out the fields that describe how Redis stores a stream.
 			t.Errorf("%s succeeded only %d times", cmd.Name, succeeded[cmd.Name])
 		}
 	}

@@ -19,6 +19,7 @@ var streamCommands = []Command{
 	{"xlen", reads, 1, 1, func(c *call, args [][]byte) Reply { return c.stream(args[0]).Len() }},
 	{"xrange", reads, 3, many, readingStream(false)},
 	{"xrevrange", reads, 3, many, readingStream(true)},
+	{"xinfo", reads, 2, 2, describeStream},
 	{"xread", reads, 3, many, readStreams},
 }
 
@@ -80,6 +81,21 @@ func (s stream) read(from, to int, backward bool, count int) (items Array) {
 		items = append(items, Array{s.idOf(key).text(), fields})
 	}
 	return items
+}
+
+// describeStream has only the fields of XINFO STREAM that a stream keeps. A copy needs the last ID, which nothing else shows.
+func describeStream(c *call, args [][]byte) Reply {
+	c.need(is(args[0], "STREAM"), Error("ERR unknown subcommand: XINFO takes only STREAM"))
+	s := c.stream(args[1])
+	c.need(s.exists(), Error("ERR no such key"))
+	var first, last Reply
+	if n := s.Len(); n > 0 {
+		first, last = s.read(0, n, false, 1)[0], s.read(0, n, true, 1)[0]
+	}
+	return Map{
+		[]byte("length"), s.Len(), []byte("last-generated-id"), s.idOf(s.Note()).text(), []byte("groups"), 0,
+		[]byte("first-entry"), first, []byte("last-entry"), last,
+	}
 }
 
 // entryID takes one without a sequence number to have this one.

@@ -18,7 +18,7 @@ var leftOut = map[string]string{
 	"Drover lacks this command of Redis": "acl asking bgrewriteaof bgsave bitfield_ro blmovem copy debug delex digest dump failover " +
 		"hgetdel increx lastsave latency lcs lmovem lolwut memory migrate module monitor move msetex " +
 		"object pfdebug pfselftest psync randomkey readonly readwrite replconf replicaof reset restore restore-asking role save sdiffcard setrange shutdown slaveof slowlog " +
-		"sort sort_ro substr sunioncard swapdb sync touch vadd vcard vdim vemb vgetattr vinfo vismember vlinks vrandmember vrange vrem vsetattr vsim wait waitaof xdelex xinfo xsetid",
+		"sort sort_ro substr sunioncard swapdb sync touch vadd vcard vdim vemb vgetattr vinfo vismember vlinks vrandmember vrange vrem vsetattr vsim wait waitaof xdelex xsetid",
 }
 
 var whyLeftOut = func() map[string]string {

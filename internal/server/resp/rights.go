@@ -45,7 +45,7 @@ var reaches = func() map[string]reach {
 		readsKeys: "get mget exists strlen type getrange ttl pttl expiretime pexpiretime watch " +
 			"hget hmget hexists hstrlen hlen hkeys hvals hgetall hrandfield hscan llen lindex lrange lpos scard sismember smismember srandmember sscan smembers " +
 			"sinter sunion sdiff sintercard zcard zscore zmscore zrank zrevrank zrandmember zscan zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex " +
-			"zrevrangebylex zcount zlexcount zunion zinter zdiff zintercard xlen xrange xrevrange xread",
+			"zrevrangebylex zcount zlexcount zunion zinter zdiff zintercard xlen xrange xrevrange xread xinfo",
 		writesKeys: "set setnx mset del unlink delifeq getset getdel append incr decr incrby decrby msetnx incrbyfloat rename renamenx " +
 			"setex psetex getex expire pexpire expireat pexpireat persist " +
 			"hset hmset hsetnx hincrby hincrbyfloat hdel lpush rpush lpushx rpushx lpop rpop lmpop lmove rpoplpush lset linsert lrem ltrim blpop brpop bzpopmin " +

@@ -67,7 +67,7 @@ sunionstore W R R, sdiffstore W R R, sintercard 2 R R, zadd W 1 m, zincrby W 1 m
 zmscore R m, zrank R m, zrevrank R m, zrandmember R, zscan R 0, zrange R 0 1, zrangestore W R 0 1, zrevrange R 0 1, zrangebyscore R 0 1,
 zrevrangebyscore R 1 0, zrangebylex R - +, zrevrangebylex R + -, zcount R 0 1, zlexcount R - +, zremrangebyrank W 0 1, zremrangebyscore W 0 1,
 zremrangebylex W - +, zunion 2 R R, zinter 2 R R, zdiff 2 R R, zintercard 2 R R, zunionstore W 2 R R, zinterstore W 2 R R, zdiffstore W 2 R R, xadd W * f 1,
-xtrim W maxlen 1, xdel W 1-1, xlen R, xrange R - +, xrevrange R + -, xread streams R R 0 0, xread block 1 streams R $,
+xtrim W maxlen 1, xdel W 1-1, xlen R, xinfo stream R, xrange R - +, xrevrange R + -, xread streams R R 0 0, xread block 1 streams R $,
 eval return(1) 2 R R, eval_ro return(1) 1 R, evalsha `+script.Name([]byte("return(1)"))+` 1 R, evalsha_ro `+script.Name([]byte("return(1)"))+` 1 R`, ",")
 
 // These have no sample. The first take no key, the second have tests of their own, and the third are refused.

@@ -54,6 +54,7 @@ var collectionArgs = byCommand(map[string]string{
 	"KEY 0 1":             "hincrby hincrbyfloat hmset hset hsetnx lrange lrem lset ltrim zadd zcount zincrby zrange zrangebyscore zremrangebyrank zremrangebyscore zrevrange zrevrangebyscore",
 	"KEY - +":             "xrange xrevrange zlexcount zrangebylex zremrangebylex zrevrangebylex",
 	"KEYS":                "sdiff sdiffstore sinter sinterstore sunion sunionstore",
+	"STREAM KEY":          "xinfo",
 	"KEYS 1":              "blpop brpop bzpopmax bzpopmin",
 	"N KEYS":              "sintercard zdiff zinter zintercard zunion",
 	"long/000 N KEYS":     "zdiffstore zinterstore zunionstore",

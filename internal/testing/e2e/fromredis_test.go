@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"os/exec"
 	"reflect"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,8 +17,10 @@ import (
 
 	"github.com/drover-kv/drover/internal/backup/fromredis"
 	"github.com/drover-kv/drover/internal/backup/job"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+	"github.com/drover-kv/drover/internal/testing/release"
 )
 
 // firstBuild's directories open in no release.
@@ -165,8 +169,8 @@ func TestARestoreCopiesAClusterOfTheFirstBuild(t *testing.T) {
 
 func TestACopyFailsIfRedisGainsAKeyThatItCannotTake(t *testing.T) {
 	needsCores(t, 2)
-	db, ctx := realRedis(t, "s3cret"), testContext(t)
 	c := start(t, localcluster.Options{Nodes: 1})
+	db, ctx := realRedis(t, "s3cret"), testContext(t)
 	source, err := fromredis.Open("redis://:s3cret@" + db.Options().Addr)
 	check(t, err)
 	defer source.Close()
@@ -219,7 +223,114 @@ func TestACopyFailsIfRedisEvictsKeys(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "has evicted") {
 		t.Errorf("it ended with %v", err)
 	}
+	c.refuses("raise its maxmemory", "restore", "--add", "--from", "redis://"+db.Options().Addr)
+	check(t, db.ConfigSet(ctx, "maxmemory", "16mb").Err())
+	c.run("restore", "--add", "--from", "redis://"+db.Options().Addr)
 	if got, left := len(c.contents()), db.DBSize(ctx).Val(); got < int(left) {
 		t.Errorf("the copy has %d keys, and Redis still %d", got, left)
+	}
+}
+
+func TestACopyOfCollectionsMakesRedisEvictNothing(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1, Dir: localtest.MemoryDir(t)})
+	db, ctx, long := realRedis(t, ""), testContext(t), strings.Repeat("x", 20_000)
+	for i := range 4 {
+		pipe := db.Pipeline()
+		for n := range 500 {
+			text := key(n) + long[:len(long)*(n/300)] // The first elements do not tell of the last.
+			pipe.RPush(ctx, "list"+key(i), text)
+			pipe.HSet(ctx, "hash"+key(i), key(n), text)
+			pipe.Do(ctx, "xadd", "stream"+key(i), n+1, "f", text)
+		}
+		_, err := pipe.Exec(ctx)
+		check(t, err)
+	}
+	used, err := strconv.Atoi(db.InfoMap(ctx, "memory").Item("Memory", "used_memory"))
+	check(t, err)
+	check(t, db.Do(ctx, "config", "set", "maxmemory-policy", "allkeys-lru", "maxmemory", used+2e6).Err())
+	c.prints("Copied 12 keys", "restore", "--from", "redis://"+db.Options().Addr)
+	if left := db.DBSize(ctx).Val(); left != 12 {
+		t.Errorf("Redis has %d keys left", left)
+	}
+	to := c.port(c.Node(0))
+	for _, read := range [][]any{{"lrange", "list" + key(3), 0, -1}, {"xrange", "stream" + key(3), "-", "+"}, {"hlen", "hash" + key(3)}} {
+		check(t, db.ConfigSet(ctx, "maxmemory", "0").Err())
+		to.says(fmt.Sprint(db.Do(ctx, read...).Val()), read...)
+	}
+}
+
+// A meddler stands between a copy and its source, and acts before it passes on each read.
+func meddler(t *testing.T, source string, before func(request string) (reply string)) (url string) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { l.Close() })
+	serve := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("tcp", source)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go io.Copy(near, far)
+		for buf := make([]byte, 1<<16); err == nil; {
+			var n int
+			n, err = near.Read(buf)
+			if reply := before(strings.ToLower(string(buf[:n]))); reply != "" {
+				io.WriteString(near, reply)
+			} else {
+				far.Write(buf[:n])
+			}
+		}
+	}
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			go serve(near)
+		}
+	}()
+	return "redis://" + l.Addr().String()
+}
+
+func TestACopyTakesACollectionWholeOrFails(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1, Dir: localtest.MemoryDir(t)})
+	db, ctx := realRedis(t, ""), testContext(t)
+	port{db, t}.push("jobs")
+	var pops atomic.Int64
+	url := meddler(t, db.Options().Addr, func(request string) string {
+		if strings.Contains(request, "lrange") && pops.Add(-1) >= 0 {
+			db.LPop(ctx, "jobs")
+		} else if strings.Contains(request, "hpttl") { // As Redis 7.4 answers.
+			return "*1\r\n:5000\r\n"
+		}
+		return ""
+	})
+	pops.Store(1000)
+	c.refuses(`"jobs" keeps changing`, "restore", "--from", url)
+	pops.Store(8) // They end within the second reading, which is the first that counts.
+	db.HSet(ctx, "tokens", "reset", "secret")
+	c.prints(`1 with a hash whose fields have times to live, such as "tokens"`, "restore", "--from", url, "--skip-unsupported")
+	c.port(c.Node(0)).says(fmt.Sprint(db.Do(ctx, "lrange", "jobs", 0, -1).Val()), "lrange", "jobs", 0, -1)
+}
+
+func TestACopyFromDroverKeepsTheLastIDsOfStreams(t *testing.T) {
+	needsCores(t, 2)
+	u := startUpgradeFrom(t, localtest.BinaryAt(t, release.Of(version.V0_5)), localcluster.Options{Nodes: 1, Dir: localtest.MemoryDir(t)})
+	c, from := u.another(localcluster.Options{Nodes: 1, Dir: localtest.MemoryDir(t)}), u.port(u.Node(0))
+	for _, id := range []string{"7-3", "7-4"} {
+		from.says(id, "xadd", "drained", id, "f", "v")
+		from.says(id, "xadd", "shortened", id, "f", "v")
+	}
+	from.says("2", "xtrim", "drained", "maxlen", 0)
+	from.says("1", "xdel", "shortened", "7-4")
+	for range 20 {
+		from.says("", "rpush", "long", strings.Repeat("x", 1_000_000))
+	}
+	url := "redis://" + u.Node(0).RESP
+	c.refuses("2 with a stream whose last ID the source cannot tell", "restore", "--from", url)
+	u.installStopped()
+	c.prints(`1 with a collection of over 12 MiB, such as "long"`, "restore", "--from", url, "--skip-unsupported")
+	for _, key := range []string{"drained", "shortened"} {
+		c.port(c.Node(0)).says("7-5", "xadd", key, "7-*", "f", "v")
 	}
 }

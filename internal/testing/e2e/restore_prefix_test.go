@@ -20,6 +20,7 @@ import (
 	"github.com/drover-kv/drover/internal/backup/job"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 	"github.com/drover-kv/drover/internal/testing/release"
@@ -176,6 +177,75 @@ func TestARestoreOfAPrefixResumes(t *testing.T) {
 	c.sound()
 }
 
+// The manual goes back to a backup by DELRANGE and a restore. Both steps are repeated after an interruption.
+func TestARestoreOfAPrefixIsWholeIfItsTargetWasClearedAgain(t *testing.T) {
+	needsCores(t, 2)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	l, db := c.lists(), c.port(c.Node(0))
+	l.set("q/list", elements("old"))
+	c.store(dataset{"q/1": "saved", "q/2": "saved"})
+	c.run("backup", "--to", s3URL)
+	want := c.contents()
+	for _, clearedUpTo := range []string{"q0", "q/2"} {
+		db.says("3", "delrange", "q/", "q0")
+		held, release := holdLoads(t, server, 1) // It stops between its passes.
+		restore := c.inBackground("restore", "--from", s3URL, "--prefix", "q/")
+		restore.await(t, held)
+		restore.kill()
+		release()
+		db.says("saved", "get", "q/1")
+		db.says("", "delrange", "q/", clearedUpTo)
+		if r := c.restorePrefix("--prefix", "q/"); !r.Resumed || r.Keys+r.Kept != 3 {
+			t.Errorf("it says %+v", r)
+		}
+		c.contents().mustEqual(t, want)
+		l.has("q/list", elements("old"))
+	}
+}
+
+func TestARestoreOfAPrefixRevivesNoKeyThatIsDeletedWhileItLoads(t *testing.T) {
+	needsCores(t, 2)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	want, db := dataset{}, c.port(c.Node(0))
+	for i := range 2500 {
+		want[fmt.Sprintf("s/%04d", i)] = "saved"
+	}
+	c.store(want)
+	c.lists().set("s/list", elements("old"))
+	c.run("backup", "--to", s3URL)
+	db.says("3", "del", "s/0000", "s/1000", "s/2499")
+	held, release := holdLoads(t, server, 0)
+	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "s/", "--add")
+	restore.await(t, held)
+	for _, key := range []string{"s/0001", "s/1001", "s/2498", "s/list"} {
+		db.says("1", "del", key)
+		delete(want, key)
+	}
+	release()
+	restore.succeeds(t)
+	c.contents().mustEqual(t, want)
+}
+
+func TestARestoreOfAPrefixShowsNoPartOfATransaction(t *testing.T) {
+	needsCores(t, 2)
+	if knownbug.Expect(t, "prefix-restore-shows-parts", "a client sees half") {
+		return
+	}
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	db := c.port(c.Node(0))
+	c.lists().set("s/list", elements("old"))
+	db.says("1", "eval", "redis.call('lset', 's/list', 0, 'new') redis.call('set', 's/text', 'new') return 1", 0)
+	c.run("backup", "--to", s3URL)
+	held, _ := holdLoads(t, server, 1)
+	c.inBackground("restore", "--from", s3URL, "--prefix", "s/", "--into", "undo/").await(t, held)
+	if db.Exists(testContext(t), "undo/list", "undo/text").Val() == 1 {
+		t.Error("a client sees half of what one script wrote")
+	}
+}
+
 // A node is paused in the middle of a part. Others finish the restore, and a client deletes every key.
 func TestAPausedNodeBringsNoKeyOfAPrefixBack(t *testing.T) {
 	needsCores(t, 2)
@@ -285,14 +355,11 @@ func TestAPrefixIsRestoredBesideCollections(t *testing.T) {
 	held, release := holdLoads(t, server, 1)
 	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "q/", "--add")
 	restore.await(t, held)
-	restore.kill()
-	release()
 	l.has("q/deleted", nil)
 	l.set("q/taken", elements("a client's"))
 	time.Sleep(12 * time.Second)
-	if r := c.restorePrefix("--prefix", "q/", "--add"); !r.Resumed || r.Keys+r.Kept < 4 {
-		t.Errorf("it says %+v", r)
-	}
+	release()
+	restore.succeeds(t)
 	want := map[string][]string{"q/changed": changed, "q/deleted": old, "q/replaced": elements("new"), "q/taken": elements("a client's"), "q/small": old[:1]}
 	for key, all := range want {
 		l.has(key, all)

@@ -42,3 +42,16 @@ func TestASplitCutsNoCollectionThatFitsAPart(t *testing.T) {
 		}
 	}
 }
+
+func TestASplitCutsNoCollectionThatStillLacksItsHead(t *testing.T) {
+	for before, want := range map[string]string{"a": "b", "b\x00": string(wire.PageKey([]byte("b"), 1, 0))} {
+		finder := keyFinder{limit: 100}
+		finder.add([]byte(before), 30)
+		for n := range uint64(4) {
+			finder.add(wire.PageKey([]byte("b"), 1, n), 10)
+		}
+		if got := finder.finish(); !slices.Equal(got, []string{want}) {
+			t.Errorf("behind %q the split keys are %q", before, got)
+		}
+	}
+}
