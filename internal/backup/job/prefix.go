@@ -61,6 +61,9 @@ func RestorePrefix(ctx context.Context, cfg Config, p Prefix) (PrefixRestored, e
 	} else if err != nil {
 		return PrefixRestored{}, err
 	}
+	if torn := j.checked.KeptTorn; torn.Count > 0 {
+		return PrefixRestored{}, fmt.Errorf("the restore has ended, but has left collections that were damaged already; delete them, and run it again with --add:%s", list(torn))
+	}
 	return PrefixRestored{Backup: m.Summary, Keys: j.loaded.Keys, Kept: j.loaded.Kept, Expired: j.loaded.Expired, Parts: len(m.Parts), Resumed: resumed}, restoredWith(tears(m, r.found))
 }
 

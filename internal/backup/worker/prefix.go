@@ -2,8 +2,10 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/server/collection/tree"
 )
 
@@ -146,16 +149,16 @@ func (w *Worker) swapPrefix(ctx context.Context, change RestoreChange) (rpc.None
 	return rpc.None{}, w.swapRecord(ctx, api.PrefixRestoreKey, change)
 }
 
-// findPresent returns the records of a part whose keys the cluster has. A restore looks at all parts before it loads any,
+// findPresent notes the records of a part whose keys the cluster has. A restore looks at all parts before it loads any,
 // so no key that a client deletes while it loads comes back for that reason.
-func (w *Worker) findPresent(ctx context.Context, req PartRequest, content []byte) (present Bits, _ error) {
+func (w *Worker) findPresent(ctx context.Context, req PartRequest, content []byte, result *PartResult) error {
 	const keysAtOnce = 1000
 	db := w.cfg.Node.NewRouter()
 	defer db.Close()
 	scan := wire.Request{Op: wire.Scan, End: []byte(ranges.Prefixed(string(req.Selection.Into)).End), Limit: keysAtOnce, Options: wire.Options{Flags: wire.KeysOnly}}
 	var page wire.Response
-	place := -1
-	err := req.Part.Read(content, func(r archive.Record) (err error) {
+	place, pace := -1, pacer{ctx: ctx, wait: w.cfg.Node.PaceIn}
+	return req.Part.Read(content, func(r archive.Record) (err error) {
 		place++
 		key, isPage := req.Selection.place(r)
 		if key == nil || isPage {
@@ -164,10 +167,46 @@ func (w *Worker) findPresent(ctx context.Context, req PartRequest, content []byt
 			scan.Key = key
 			page, err = settled(db.Do(ctx, scan))
 		}
-		if _, found := slices.BinarySearchFunc(page.Pairs, key, func(p wire.Pair, key []byte) int { return bytes.Compare(p.Key, key) }); found {
-			present.Set(place)
+		if _, found := slices.BinarySearchFunc(page.Pairs, key, func(p wire.Pair, key []byte) int { return bytes.Compare(p.Key, key) }); err != nil || !found {
+			return err
+		}
+		result.Present.Set(place)
+		if !req.Recovered || !wire.IsHead(r.Value) {
+			return nil
+		}
+		torn, err := isTorn(ctx, db, key, &pace)
+		if torn {
+			result.KeptTorn.Add(One(key))
 		}
 		return err
 	})
-	return present, err
+}
+
+// isTorn reports whether a collection that serves lacks pages, or has some of another time. It cannot tell of one that keeps changing.
+func isTorn(ctx context.Context, db *router.Router, key []byte, pace *pacer) (bool, error) {
+	const tries = 3
+	raw, last := wire.Options{Flags: wire.Raw}, []byte(nil)
+	for try := 0; ; try++ {
+		head, err := settled(db.Do(ctx, wire.Request{Op: wire.Get, Key: key, Options: raw}))
+		_, id, balance := tree.Weigh(key, head.Value)
+		if err != nil || balance == 0 {
+			return false, err
+		} else if same := bytes.Equal(head.Value, last); same || try == tries {
+			return same, nil
+		}
+		scan := wire.Request{Op: wire.Scan, Key: wire.PageKey(key, uint64(id), 1), End: wire.PageKey(key, uint64(id), math.MaxUint64), Options: raw}
+		for len(scan.Key) > 0 && err == nil {
+			var page wire.Response
+			page, err = settled(db.Do(ctx, scan))
+			for _, pair := range page.Pairs {
+				_, _, more := tree.Weigh(pair.Key, pair.Value)
+				balance += more
+			}
+			scan.Key, err = page.Resume, cmp.Or(err, pace.pay(page.Size()))
+		}
+		if err != nil || balance == 0 {
+			return false, err
+		}
+		last = head.Value
+	}
 }

@@ -243,6 +243,7 @@ type PartRequest struct {
 
 	Selection *Selection `json:",omitempty"` // That of the Restore.
 	Looks     bool       `json:",omitempty"` // For CheckPart of a Selection: its target has keys, so find which.
+	Recovered bool       `json:",omitempty"` // With Looks: a recovery may have torn those that are collections.
 	Present   Bits       `json:",omitempty"` // For LoadPart: what CheckPart has found. Those records are left out.
 }
 
@@ -261,10 +262,11 @@ type PartResult struct {
 	Survey *Survey `json:",omitempty"` // From CheckPart of version 0.6.0 or later.
 
 	// The rest is only of a Selection. A collection counts as one key.
-	Keys    int64 `json:",omitempty"` // That CheckPart has found, or LoadPart has written.
-	Kept    int64 `json:",omitempty"` // That LoadPart has found in the cluster.
-	Paged   bool  `json:",omitempty"` // CheckPart has found work for the second pass.
-	Present Bits  `json:",omitempty"` // The records whose keys CheckPart has found in the cluster.
+	Keys     int64 `json:",omitempty"` // That CheckPart has found, or LoadPart has written.
+	Kept     int64 `json:",omitempty"` // That LoadPart has found in the cluster.
+	Paged    bool  `json:",omitempty"` // CheckPart has found work for the second pass.
+	Present  Bits  `json:",omitempty"` // The records whose keys CheckPart has found in the cluster.
+	KeptTorn Some  `json:",omitzero"`  // Those of them that are torn collections.
 	// Unsure says that LoadPart has sent a write again whose first try may yet apply.
 	Unsure bool `json:",omitempty"`
 }
@@ -273,6 +275,7 @@ type PartResult struct {
 func (r *PartResult) Add(more PartResult) {
 	r.Expired, r.Keys, r.Kept = r.Expired+more.Expired, r.Keys+more.Keys, r.Kept+more.Kept
 	r.Unsure = r.Unsure || more.Unsure
+	r.KeptTorn.Add(more.KeptTorn)
 }
 
 // checkPart reads a whole part, and fails if anything is wrong with it.
@@ -280,7 +283,7 @@ func (w *Worker) checkPart(ctx context.Context, req PartRequest) (found PartResu
 	err = w.withPart(ctx, req, func(content []byte) error {
 		found, err = Examine(req.Part, content, req.Selection)
 		if err == nil && req.Looks {
-			found.Present, err = w.findPresent(ctx, req, content)
+			err = w.findPresent(ctx, req, content, &found)
 		}
 		return err
 	})

@@ -450,3 +450,34 @@ func TestTheRecipesForUndoingAndForTeams(t *testing.T) {
 	c.prints("public", "get", "catalog/1", "--certs", shop)
 	c.refuses(`shop may not write the key "stock/1"`, "del", "stock/1", "--certs", shop)
 }
+
+func TestARestoreOfAPrefixNamesTheCollectionsThatARecoveryHasTorn(t *testing.T) {
+	needsCores(t, 2)
+	c, url := start(t, localcluster.Options{Dir: localtest.MemoryDir(t)}), "file://"+t.TempDir()
+	l := c.lists()
+	l.set("q/torn", elements("old"))
+	l.set("q/whole", elements("old"))
+	c.run("backup", "--to", url)
+	c.sound()
+	pairs, err := c.rawPairs()
+	check(t, err)
+	_, err = c.router().Do(testContext(t), wire.Request{Op: wire.Delete, Key: pairs[3].Key, Options: wire.Options{Flags: wire.Raw}})
+	check(t, err)
+	c.sound()
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	eventually(t, func() error {
+		_, err := c.Node(0).Run(testContext(t), "recover", lostFlag(c.Node(1).ID(), c.Node(2).ID()), "--yes")
+		return err
+	})
+	l.has("q/whole", elements("old"))
+
+	restore := []string{"restore", "--from", url, "--prefix", "q/", "--add"}
+	if out, err := c.runWith(c.Node(0).Binary, restore...); err == nil || !strings.Contains(out, `"q/torn"`) || strings.Contains(out, "q/whole") {
+		t.Errorf("it ended with %v: %s", err, out)
+	}
+	l.set("q/torn", nil)
+	_, err = c.Node(0).Run(testContext(t), restore...)
+	check(t, err)
+	l.has("q/torn", elements("old"))
+}
