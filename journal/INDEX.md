@@ -243,6 +243,7 @@ Written by `go run ./tools/journal`.
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A nearly full voter refuses the only copy, which takes it for a learner](bugs/only-copy-takes-a-voter-for-a-learner.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
+- [A restore of a prefix shows parts of transactions](bugs/prefix-restore-shows-parts.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
@@ -329,7 +330,9 @@ Written by `go run ./tools/journal`.
 - [Copied directories can wait for the operator during an upgrade](bugs/copies-wait-during-an-upgrade.md)
 - [Copied directories wait for a rotten entry of which there is a sound copy](bugs/copies-wait-for-an-entry-that-they-have.md)
 - [A sound copy waits for ever for a voter that has been removed](bugs/copy-asks-only-voters-that-are-gone.md)
+- [A copy of collections made Redis evict keys, and could hide that](bugs/copy-evicts-collections-source.md)
 - [A copy from Redis made its source evict keys, lacked them, and succeeded](bugs/copy-evicts-its-source.md)
+- [A copy from Redis exited with 0, and collections were wrong](bugs/copy-exits-with-0-and-is-wrong.md)
 - [A copy from Redis exited with 0 after a failover, from a stale replica, or without some keys](bugs/copy-from-redis-ignores-a-failover.md)
 - [A copy from a Redis that restarted lacked keys, and exited with 0](bugs/copy-from-redis-skips-keys.md)
 - [A copy of a directory that 0.1.0 last ran votes](bugs/copy-from-the-first-version-votes.md)
@@ -642,6 +645,9 @@ Written by `go run ./tools/journal`.
 - [The planner stayed uneven for good when one range was unlike the rest](bugs/planner-stays-uneven.md)
 - [A few programs that poll `status` keep a large cluster's planner from its reports](bugs/polling-status-starves-the-planner.md)
 - [A salvage that awaited its turn kept all dead values](bugs/postponed-salvage-frees-nothing.md)
+- [A restore split ranges within small collections](bugs/prefix-restore-cuts-collections.md)
+- [After a recovery, a restore of a prefix exited with 0 and left torn collections](bugs/prefix-restore-keeps-torn-collections.md)
+- [A restore of a prefix brought back keys that were deleted while it ran](bugs/prefix-restore-revives-keys.md)
 - [After one late vote, all of a range's transactions failed for as long as clients sent them](bugs/probes-keep-transactions-failing.md)
 - [Transactions that rename long values take a small node past its memory](bugs/programs-read-before-they-pay.md)
 - [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bugs/put-off-snapshot-waits-to-be-asked.md)
@@ -716,6 +722,7 @@ Written by `go run ./tools/journal`.
 - [A restore succeeded without keys that a recovery had lost](bugs/restore-trusts-lost-parts.md)
 - [A sound backup cannot be restored if its ranges' first keys are long](bugs/restore-with-long-bounds.md)
 - [A store that is copied back over its own files is not noticed](bugs/restored-store-keeps-its-seal.md)
+- [A resumed restore of a prefix exited with 0, and most keys were missing](bugs/resumed-prefix-restore-forgets-deletes.md)
 - [A retired store rejoins only through `--join`](bugs/retired-store-needs-join-list.md)
 - [A retired store whose `roster.json` is damaged cannot be recovered](bugs/retired-store-without-a-roster.md)
 - [A retired store cannot be recovered if no copy of the member list is left anywhere](bugs/retired-store-without-any-roster.md)

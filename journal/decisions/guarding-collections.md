@@ -17,8 +17,8 @@ A program's commands pass the same `Step.CheckReserved` on the leader. The hidin
 So a page is a key of that shape whose number is below 2^56 and whose value is one whole page that is not empty. A head is whole too. Anything else with a mark is a *stray*: it is read, scanned, backed up and restored as any pair, and never collected.
 What is a page byte for byte cannot be told from one, and the collector looks at only the first value of each tree.
 
-**A wrong guess.** I meant to delete the Redis port's own refusal of reserved writes. But a chain of pipelined writes takes `Invalid` from a port as the refusal of one attempt, so the command would have been retried
-until it ended as `TRYAGAIN`. The port therefore calls the same function before it sends, as it does for sizes. That also covers leaders of 0.5.0.
+**A wrong guess.** I meant to delete the Redis port's own refusal of reserved writes. But a chain of pipelined writes then took `Invalid` from a port as the refusal of one attempt, so the command would have been retried
+until it ended as `TRYAGAIN`. The port therefore calls the same function before it sends, as it does for sizes. Those chains have gone since, but this also covers leaders of 0.5.0, and keeps one bad write from failing those that travel with it.
 
 **Beside 0.5.0.** Its nodes cannot say `Raw`, so their requests pass. Its restore of a prefix connects as a client does, so until the finish `PutIfAbsent` and `Commit` of a 0.5.0 client pass too.
 Scans that a node of 0.5.0 answers are screened by the asker (`transport/unguarded.go`).
