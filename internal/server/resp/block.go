@@ -50,6 +50,8 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		return last
 	}
 	cmd.atom.woken = true
+	c.deadline = time.Time{} // One that has passed would keep TLS from reading ahead.
+	c.socket.SetReadDeadline(c.deadline)
 	w := c.server.blocked.add(wait)
 	defer c.server.blocked.remove(w)
 	var timeout <-chan time.Time
