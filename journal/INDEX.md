@@ -549,6 +549,7 @@ Written by `go run ./tools/journal`.
 - [A node that had started a hundred times, and lost its large packets, could not reach a restarted peer](bugs/long-history-needs-large-packets.md)
 - [A power cut just after a missed split lost what the leftover had not flushed](bugs/long-log-goes-before-its-flush.md)
 - [A member list of over 1 MiB pins the system range](bugs/long-member-list.md)
+- [A pop of a long job was lost with its leader, although the worker's node was up](bugs/long-reply-is-lost-with-its-leader.md)
 - [Routes with long keys take a node past its memory](bugs/long-routes-exhaust-memory.md)
 - [A flood of lookups starved a node that was short of CPU](bugs/lookups-starve-the-loop.md)
 - [One missing, empty file made a node exit at every start](bugs/lost-format-marker-stops-a-node.md)
@@ -818,6 +819,7 @@ Written by `go run ./tools/journal`.
 - [A candidate could get a whole move, and know none of it to have committed](bugs/tail-hides-the-commit.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bugs/three-bits-pass-for-one.md)
 - [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bugs/tls-backlog-passes-a-refusal.md)
+- [Under TLS, a blocked pop outlived its client's close](bugs/tls-close-goes-unseen.md)
 - [Under TLS, a write passed a large `SET` that was refused for lack of memory](bugs/tls-write-passes-a-large-set.md)
 - [`drover top` missed a transaction's hot key, unless that came first](bugs/top-misses-a-second-key.md)
 - [`drover top` showed the passwords in use to any read-only user](bugs/top-shows-passwords.md)

@@ -14,7 +14,7 @@ func (p *Response) RoomNeeded() int64 {
 	if p.Code != Locked {
 		return 0
 	}
-	return p.Number
+	return max(p.Number, 0)
 }
 
 // AnswerRoom returns the bytes that a port must set aside before it serves q, if that is a Commit.

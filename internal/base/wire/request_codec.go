@@ -153,14 +153,14 @@ func (q *Request) Append(b []byte) []byte {
 		b = codec.AppendBytes(b, q.Expected)
 	case Increment, SetGate:
 		b = codec.AppendInt(b, q.Delta)
-	case Commit:
+	case Commit, Evaluate:
 		b = q.appendRoom(b)
 	}
 	return codec.EndSection(b, start)
 }
 
 func (q *Request) appendRoom(b []byte) []byte {
-	if q.Op == Commit && q.Delta != 0 {
+	if q.Delta != 0 {
 		return codec.AppendInt(b, q.Delta)
 	}
 	return b
@@ -203,7 +203,7 @@ func ReadRequest(outer *codec.Reader) Request {
 		if q.Value == nil {
 			q.Value = readBytes(outer)
 		}
-		if q.Op == Commit && r.More() {
+		if r.More() {
 			q.Delta = r.Int()
 		}
 	}

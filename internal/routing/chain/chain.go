@@ -243,6 +243,9 @@ func (ch *Chain) Hear(a Attempt, resp *wire.Response) (headFailed bool) {
 	case code != wire.Unknown && c.stage == linked:
 		c.open--
 		c.makeRoomFor(resp.RoomNeeded())
+		if resp.OffersReply() {
+			c.takeOffer(resp)
+		}
 	}
 	if a.number != c.attempts || c.failed || ch.awaitsResend(c) {
 		return false
@@ -265,6 +268,8 @@ func (ch *Chain) answer(c *Command, resp *wire.Response) {
 	}
 	if c.seen != nil && c.number == wire.AsSeen {
 		c.number, c.read = 1, c.seen
+	} else if c.Op == wire.Evaluate && c.code == wire.OK && c.number < 0 {
+		c.addOffered()
 	}
 	if c.failed {
 		c.failed = false

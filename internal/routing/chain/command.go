@@ -13,7 +13,7 @@ type Receiver interface {
 	Receive(wire.Response, error)
 }
 
-// A Keeper is the Receiver of a command that has Options.Room, or of a Commit.
+// A Keeper is the Receiver of a command that has Options.Room, or of a Commit or an Evaluate.
 type Keeper interface {
 	// MakeRoom reports whether the receiver can hold a value of so many bytes until the command
 	// has ended, in place of any that it has made room for before. It must not block, or use the chain.
@@ -21,7 +21,7 @@ type Keeper interface {
 }
 
 // A Command is one read or write of a chain's key. Its owner sets the exported fields,
-// pushes it once, and then leaves it alone until it has ended. The chain may change Options.Room, Options.Seen and a Commit's Delta.
+// pushes it once, and then leaves it alone until it has ended. The chain may change Options.Room, Options.Seen and the Delta of a Commit or an Evaluate.
 type Command struct {
 	Key, Value, Expected []byte // As in wire.Request.
 	Delta                int64
@@ -47,6 +47,8 @@ type Command struct {
 
 	restarts uint8  // How often it has met wire.TooLong.
 	seen     []byte // What Options.Seen stands for.
+
+	offered map[int64][]byte // The replies of a program, by their receipts.
 
 	attempts int           // Made so far, and so the number of the latest.
 	void     int           // Attempts up to this one were made at another range.
@@ -136,7 +138,7 @@ func (e Ended) All() iter.Seq[*Command] {
 // add ends c and the reads that share its request.
 func (e *Ended) add(c *Command) {
 	// An attempt on a silent connection may keep c alive for long.
-	c.stage, c.Value, c.Expected, c.seen = ended, nil, nil, nil
+	c.stage, c.Value, c.Expected, c.seen, c.offered = ended, nil, nil, nil, nil
 	c.next = nil
 	last := c
 	for sharer := c.sharers; sharer != nil; { // The latest comes first, so each goes in right behind c.

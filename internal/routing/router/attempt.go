@@ -105,7 +105,7 @@ func (c *call) refused(by target, resp *wire.Response, news bool) {
 		named = resp.Route.Leader
 	}
 	follows := by.guess && !by.forward && named != 0 && named != by.node.id
-	c.refuser = refuser{node: by.node.id, canForward: follows || by.forward && resp.RoomNeeded() > 0}
+	c.refuser = refuser{node: by.node.id, canForward: follows || by.forward && (resp.RoomNeeded() > 0 || resp.OffersReply())}
 	why := refusal{node: by.node.id, id: c.home.id, code: resp.Code, detail: resp.Detail}
 	if news {
 		c.hops = 0
