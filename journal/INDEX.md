@@ -603,6 +603,7 @@ Written by `go run ./tools/journal`.
 - [One call of a Lua function outran the time limit](bugs/one-lua-call-outruns-the-time-limit.md)
 - [A cluster of one node cannot move to another machine](bugs/one-node-cannot-move.md)
 - [A few of a dozen `FLUSHDB`s at once ended as `UNKNOWN`](bugs/one-of-many-deletions-ends-unknown.md)
+- [One wrong date deleted other clients' keys, and absolute times drifted](bugs/one-wrong-date-deletes-keys.md)
 - [The only voter that could lead stepped down while another caught up](bugs/only-leader-steps-down-for-its-own-queue.md)
 - [Ordinary calls destroyed collections, and keys that looked like pages were deleted](bugs/ordinary-calls-destroy-collections.md)
 - [A directory votes although its copy has run on another machine](bugs/original-votes-after-its-copy-ran.md)
@@ -646,6 +647,7 @@ Written by `go run ./tools/journal`.
 - [The planner stayed uneven for good when one range was unlike the rest](bugs/planner-stays-uneven.md)
 - [A few programs that poll `status` keep a large cluster's planner from its reports](bugs/polling-status-starves-the-planner.md)
 - [A salvage that awaited its turn kept all dead values](bugs/postponed-salvage-frees-nothing.md)
+- [After a power cut keys were late by the whole outage, though every node came back](bugs/power-cut-makes-keys-late.md)
 - [A restore split ranges within small collections](bugs/prefix-restore-cuts-collections.md)
 - [After a recovery, a restore of a prefix exited with 0 and left torn collections](bugs/prefix-restore-keeps-torn-collections.md)
 - [A restore of a prefix brought back keys that were deleted while it ran](bugs/prefix-restore-revives-keys.md)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 )
 
@@ -18,6 +19,10 @@ type Options struct {
 	// applies. Zero is none. A negative one has passed already, so the write deletes the key.
 	TTL   time.Duration
 	Flags Flags
+
+	// Date, unless it is zero, is when the key is to expire. TTL must then be positive, and is only a guess: the leader puts in
+	// what is left as it logs the write. The key keeps the date, for IfLater and IfSooner. It waits for version.Dates.
+	Date clock.Date
 
 	// Room, unless it is zero, has a write with ReturnOld destroy no value that its client could fail to get.
 	// The write applies only if the old value is no longer than this, and then its session keeps that for retries,
@@ -106,11 +111,32 @@ const (
 	// The port that reads it takes it off, and no node of 0.5.0 is sent it.
 	Raw
 
+	// withDate is set only in an encoding, in which Date then follows TTL.
+	withDate
+
 	flagLimit
 )
 
 // Has reports whether flag is set.
 func (o Options) Has(flag Flags) bool { return o.Flags&flag != 0 }
+
+// AsOf returns o with the TTL that its Date leaves on a day.
+func (o Options) AsOf(today clock.Date) Options {
+	if o.Date > today {
+		o.TTL = min(o.Date.Sub(today), MaxTTL)
+	} else if o.Date != 0 {
+		o.TTL, o.Date = -1, 0
+	}
+	return o
+}
+
+// DateBytes bounds what Date adds to an encoding, or to the lock that holds its Anchor.
+func (o Options) DateBytes() int {
+	if o.Date == 0 {
+		return 0
+	}
+	return 2 * AnchorBytes
+}
 
 // KeepsLong reports whether the write's session may have to keep more than MaxKeptValueBytes for it.
 func (o Options) KeepsLong() bool { return o.Room > MaxKeptValueBytes }
@@ -154,6 +180,8 @@ func (o Options) check(op Op) error {
 		return errors.New("only a put can take a new time to live or keep the old one, and none can do both")
 	case op == SetGate && !o.Has(ForRestore), o.Flags&^allowed != 0, o.Room != 0 && !o.Has(ReturnOld), o.Room > MaxValueBytes:
 		return fmt.Errorf("operation %d does not take the options %+v", op, o)
+	case o.Date < 0, o.Date != 0 && o.TTL <= 0:
+		return errors.New("a date of expiry must be after 1970, and come with a time to live")
 	case o.TTL > MaxTTL:
 		return fmt.Errorf("time to live of %v is over the limit of 200 years", o.TTL)
 	}
@@ -165,10 +193,18 @@ const OptionsBit Op = 0x20
 
 // Append appends o's encoding to b.
 func (o Options) Append(b []byte) []byte {
-	if o.Room == 0 {
-		return codec.AppendInt(codec.AppendUint(b, o.Flags), o.TTL)
+	if o.Room != 0 {
+		o.Flags |= withRoom
 	}
-	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, o.Flags|withRoom), o.TTL), o.Room)
+	if o.Date == 0 {
+		b = codec.AppendInt(codec.AppendUint(b, o.Flags), o.TTL)
+	} else {
+		b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, o.Flags|withDate), o.TTL), o.Date)
+	}
+	if o.Room == 0 {
+		return b
+	}
+	b = codec.AppendUint(b, o.Room)
 	if o.Seen == (Digest{}) {
 		return codec.AppendBytes(b, "")
 	}
@@ -178,6 +214,12 @@ func (o Options) Append(b []byte) []byte {
 // ReadOptions reads options.
 func ReadOptions(r *codec.Reader) Options {
 	o := Options{Flags: codec.Uint[Flags](r), TTL: time.Duration(r.Int())}
+	if o.Has(withDate) {
+		o.Flags, o.Date = o.Flags&^withDate, clock.Date(r.Int())
+		if o.Date == 0 {
+			r.Fail()
+		}
+	}
 	if o.Has(withRoom) {
 		o.Flags, o.Room = o.Flags&^withRoom, codec.Uint[uint32](r)
 		copy(o.Seen[:], r.Bytes())

@@ -137,7 +137,9 @@ func (t *Transaction) Changes() bool {
 func (c *Condition) Bytes() int { return len(c.Key) + len(c.Value) + 20 }
 
 // Bytes bounds the length of s's encoding.
-func (s *Step) Bytes() int { return len(s.Key) + len(s.Value) + len(s.Expected) + 2*len(s.Anchor) + 36 }
+func (s *Step) Bytes() int {
+	return len(s.Key) + len(s.Value) + len(s.Expected) + 2*len(s.Anchor) + s.Options.DateBytes() + 36
+}
 
 // Bytes bounds the length of t's encoding.
 func (t *Transaction) Bytes() int {

@@ -12,7 +12,6 @@ import (
 	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
-	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
 )
 
 // proposalTimeout is how long a write may be in the log before its client is told that the outcome is unknown.
@@ -108,10 +107,10 @@ func (ps *proposals) lacksWitness(c *call, l *lease, host Host) (mark clock.Time
 	}
 	if ps.loggedRead != 0 && l != nil && l.Confirmed(ps.loggedRead-1) {
 		ps.loggedRead = 0
-	} else if ps.loggedRead != 0 && c.req.Op != wire.Commit && !statemachine.OnlyReads(c.req) { // No follower's clock has been asked for that read.
+	} else if ps.loggedRead != 0 && c.req.Op != wire.Commit && !c.has(statemachine.OnlyReads) { // No follower's clock has been asked for that read.
 		mark, lacks = max(mark, ps.loggedRead-1), true
 	}
-	if intent.CommitsElsewhere(c.req) && !mutant.On("decide-needs-no-witness") { // Nor has this leader's been for reads of those ranges.
+	if c.has(statemachine.CommitsElsewhere) && !mutant.On("decide-needs-no-witness") { // Nor has this leader's been for reads of those ranges.
 		mark, lacks = max(mark, c.mark), true
 	}
 	return mark, lacks && (l == nil || !l.Confirmed(mark))
@@ -119,7 +118,7 @@ func (ps *proposals) lacksWitness(c *call, l *lease, host Host) (mark clock.Time
 
 // noteRead must follow the admission of each call to the log.
 func (ps *proposals) noteRead(c *call) {
-	if statemachine.OnlyReads(c.req) && !mutant.On("logged-read-needs-no-witness") {
+	if c.has(statemachine.OnlyReads) && !mutant.On("logged-read-needs-no-witness") {
 		ps.loggedRead = max(ps.loggedRead, c.mark+1)
 	}
 }
@@ -258,7 +257,7 @@ func (p proposal) giveUp(cs *calls) {
 func (ps *proposals) writes(yield func(*wire.Request, clock.Time) bool) {
 	for _, p := range ps.waiting {
 		for _, c := range p.calls {
-			if !yield(c.req, p.agreed) {
+			if !yield(c.logged, p.agreed) {
 				return
 			}
 		}

@@ -170,7 +170,7 @@ func (w *Write) append(b []byte) []byte {
 
 // WriteBytes bounds how much req adds to an entry.
 func WriteBytes(req *wire.Request) int {
-	bytes := len(req.Key) + len(req.Value) + len(req.Expected) + 48
+	bytes := len(req.Key) + len(req.Value) + len(req.Expected) + req.Options.DateBytes() + 48
 	if req.Options.Room != 0 {
 		bytes += len(req.Options.Seen) + 8
 	}

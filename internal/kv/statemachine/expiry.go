@@ -251,9 +251,9 @@ func (w *Write) keepsTTL() bool {
 	return w.Options.Has(wire.KeepTTL) || w.Op == wire.Increment || w.Op == wire.Append
 }
 
-// deadlineAfter returns the deadline that w gives a key that has old, and whether the conditions
+// deadlineAfter returns the deadline that w gives a key that has old, for oldDate or none, and whether the conditions
 // of w allow that. Zero is none.
-func (s *State) deadlineAfter(w *Write, old time.Duration) (next time.Duration, allowed bool) {
+func (s *State) deadlineAfter(w *Write, old time.Duration, oldDate clock.Date) (next time.Duration, allowed bool) {
 	o := w.Options
 	switch {
 	case mutant.On("expire-early") && o.TTL > 0:
@@ -270,8 +270,12 @@ func (s *State) deadlineAfter(w *Write, old time.Duration) (next time.Duration, 
 	const never = time.Duration(math.MaxInt64)
 	from, to := cmp.Or(withoutMargin(old), never), cmp.Or(withoutMargin(next), never)
 	from = max(from, s.clock+time.Millisecond) // A key that lives on in its margin has not expired.
+	order := cmp.Compare(to, from)
+	if o.Date != 0 && oldDate != 0 { // Deadlines for one date differ, by the way in which each was worked out.
+		order = cmp.Compare(o.Date, oldDate)
+	}
 	return next, (!o.Has(wire.IfNoTTL) || from == never) && (!o.Has(wire.IfTTL) || from != never) &&
-		(!o.Has(wire.IfLater) || to > from) && (!o.Has(wire.IfSooner) || to < from)
+		(!o.Has(wire.IfLater) || order > 0) && (!o.Has(wire.IfSooner) || order < 0)
 }
 
 // writeExpiring is what applying w takes in a range that has a marker, or if w has options. It returns
@@ -300,7 +304,7 @@ func (s *State) evaluateExpiring(w *Write, old Value, deadline time.Duration) (V
 	if w.Op == wire.Append && meetsHead(w.Options, value) {
 		return old, deadline, noString(value)
 	}
-	deadline, allowed := s.deadlineAfter(w, deadline)
+	deadline, allowed := s.deadlineAfter(w, deadline, old.anchor.Date())
 	if tooLong {
 		result.Number = wire.AsSeen
 	} else if w.Options.Has(wire.ReturnOld) && old.Found {
@@ -312,7 +316,7 @@ func (s *State) evaluateExpiring(w *Write, old Value, deadline time.Duration) (V
 	if !value.Found || w.Options.TTL < 0 {
 		return Value{}, 0, result
 	}
-	value.anchor = ""
+	value.anchor = wire.AnchorOf(w.Options.Date)
 	if w.keepsTTL() {
 		value.anchor = old.anchor
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -101,7 +102,7 @@ func (s *State) take(step *wire.Step, v *Value, l *intent.Lock) Result {
 	w := writeOf(step)
 	value, deadline, result := s.evaluateExpiring(&w, *v, l.Deadline)
 	if result.Code == wire.OK {
-		if value.Found && step.Options.TTL > 0 {
+		if value.Found && step.Options.TTL > 0 && step.Anchor != "" {
 			value.anchor = step.Anchor
 		}
 		*v, l.Changes, l.Found, l.Value, l.Deadline, l.Anchor = value, true, value.Found, value.Bytes, deadline, value.anchor
@@ -114,6 +115,7 @@ type Held struct {
 	Value []byte
 	Found bool
 	TTL   time.Duration // In whole milliseconds. Zero is none.
+	Date  clock.Date    // For which TTL was given, if it was.
 	grows bool          // As in Value. So what Take returns may be given to it only once.
 }
 
@@ -124,10 +126,10 @@ const UnknownTTL = wire.MaxTTL
 func Take(step *wire.Step, h Held) (_ Held, _ wire.Outcome, changed bool) {
 	s, v, l := State{clock: time.Millisecond}, Value{Bytes: h.Value, Found: h.Found, grows: h.grows}, intent.Lock{}
 	if h.Found && h.TTL != 0 {
-		l.Deadline = Deadline(s.clock, h.TTL)
+		l.Deadline, v.anchor = Deadline(s.clock, h.TTL), wire.AnchorOf(h.Date)
 	}
 	result := s.take(step, &v, &l)
-	return Held{Value: v.Bytes, Found: v.Found, TTL: max(l.Deadline-Deadline(s.clock, 0), 0), grows: v.grows}, wire.Outcome(result), l.Changes
+	return Held{Value: v.Bytes, Found: v.Found, TTL: max(l.Deadline-Deadline(s.clock, 0), 0), Date: v.anchor.Date(), grows: v.grows}, wire.Outcome(result), l.Changes
 }
 
 func writeOf(step *wire.Step) Write {
@@ -338,14 +340,6 @@ func (s *State) Touches(req *wire.Request, now time.Duration) iter.Seq2[[]byte, 
 			yield(req.Key, deadline(req.Options))
 		}
 	}
-}
-
-// OnlyReads reports whether req reads keys through the log, and changes none.
-func OnlyReads(req *wire.Request) bool {
-	if req.Op != wire.Prepare && req.Op != wire.Decide {
-		return req.Op == wire.OrderedGet
-	}
-	return !intent.CommitsElsewhere(req) && !slices.ContainsFunc(intent.PartOf(req.Op, req.Value).Part.Steps, func(step wire.Step) bool { return step.Op != wire.Get })
 }
 
 // Grows reports whether req may add to a range's data, and so needs room on its disks.

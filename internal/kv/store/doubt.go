@@ -61,8 +61,12 @@ func (s *Store) tellLogEnd(to ranges.NodeID, ask *wire.Message) {
 		return
 	}
 	m := wire.Message{Kind: wire.KindLogEnd, Range: ask.Range, From: ask.To, To: ask.From}
+	var receipt string
 	if g := s.node.Log.Lookup(ask.Range); g != nil && g.State().Replica == ask.To {
-		m.Extra = replica.LogEnd(g)
+		m.Extra, receipt = replica.LogEnd(g), g.State().Receipt
+	}
+	if age, wanted := s.node.AgeInDoubt(ask, receipt, s.env.Now); wanted {
+		s.send(to, age)
 	}
 	s.send(to, m)
 }

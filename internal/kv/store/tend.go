@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -146,6 +147,9 @@ func (s *Store) tend() {
 	}
 	own := wire.Heartbeat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
 	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.Sessions.Over, s.node.Resigning
+	if s.node.Settings.ClusterVersion >= version.Dates {
+		own.Date = s.node.OwnDateAt(now, s.env.Now)
+	}
 	own.SessionGap = wire.GapOf(s.node.Sessions.Gap())
 	next = min(next, s.node.Peers.Tick(now, own, s.sendHeartbeat))
 	t.tendAt.Store(int64(min(next, s.node.Peers.Probe(now, uint64(s.disk.shown), s.sendProbe)))) // No probe is worth stopping other loops.

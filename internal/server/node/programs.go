@@ -18,7 +18,9 @@ import (
 type programNode struct{ *storeHost }
 
 func (h *storeHost) newRunner() *program.Runner {
-	return program.NewRunner(programNode{h}, messages.WithRelays(resp.Interpret), h.budget.total/16)
+	r := program.NewRunner(programNode{h}, messages.WithRelays(resp.Interpret), h.budget.total/16)
+	r.DateError = h.dateError
+	return r
 }
 
 func (n programNode) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {

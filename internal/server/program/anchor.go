@@ -67,7 +67,7 @@ func (as *anchors) carry(ttl time.Duration, a wire.Anchor, now clock.Time, margi
 	due := now.Add(ttl + gain + rounding)
 	next := anchor{note: note{as.id & idMask, due}}
 	switch seen := decodeAnchor(a); {
-	case a == "":
+	case a == "", a.Date() != 0:
 	case seen.id == next.id:
 		next, due = anchor{note: seen.note, level: seen.level}, seen.due
 	default:
@@ -118,7 +118,7 @@ func (k *Keys) Rename(from, to []byte) error {
 			return err
 		}
 	}
-	k.used[string(to)].renamed = old.renamed
+	k.used[string(to)].renamed, k.used[string(to)].Date = old.renamed, old.Date
 	return nil
 }
 

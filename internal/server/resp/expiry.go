@@ -5,12 +5,14 @@ import (
 	"math"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/server/numeral"
 )
 
 // This file builds the commands that set or read a time to live. An absolute time
-// becomes a duration here, by this node's wall clock, as the command is read.
+// goes to the key's leader as it is: see wire.Options.Date.
 
 // The replies of TTL and the like that are not times.
 const (
@@ -42,6 +44,26 @@ func (u timeUnit) ttl(n int64, now time.Time) (_ time.Duration, ok bool) {
 		return -1, true
 	}
 	return time.Duration(min(ms, wire.MaxTTL.Milliseconds())) * time.Millisecond, true
+}
+
+// give sets the time to live of o to n units, and reports whether that fits. c is nil in a program, which sees to the gate itself.
+func (u timeUnit) give(o *wire.Options, n int64, c *conn) (ok bool) {
+	now := time.Now()
+	o.TTL, ok = u.ttl(n, now)
+	date := clock.Date(n * int64(u.ms))
+	longPast := date <= 0 || !date.IsSet() && clock.DateOf(now).IsSet()
+	if ok && u.absolute && !longPast && (c == nil || !c.server.joined() || c.server.Cluster.ClusterVersion() >= version.Dates) {
+		o.TTL, o.Date = max(o.TTL, time.Millisecond), date
+	}
+	return ok
+}
+
+// dateError is Config.DateError. It is zero for a nil conn.
+func (c *conn) dateError() time.Duration {
+	if c == nil || c.server.DateError == nil {
+		return 0
+	}
+	return c.server.DateError()
 }
 
 // express converts the answer to a Get with wire.ReturnTTL to the nearest whole unit.
@@ -81,7 +103,7 @@ func (o *lifetimeOption) take(options [][]byte, bare string) (used int) {
 }
 
 // applyTo gives c the time to live, if there is one. It returns c, or else a refusal.
-func (o lifetimeOption) applyTo(c *command, verb string) *command {
+func (o lifetimeOption) applyTo(on *conn, c *command, verb string) *command {
 	unit, isUnit := timeUnits[o.name]
 	if !isUnit {
 		return c
@@ -90,20 +112,19 @@ func (o lifetimeOption) applyTo(c *command, verb string) *command {
 	if !ok {
 		return refusing(errNoInteger)
 	}
-	c.only[0].Options.TTL, ok = unit.ttl(n, time.Now())
-	if !ok || n <= 0 {
+	if !unit.give(&c.only[0].Options, n, on) || n <= 0 {
 		return invalidTime(verb)
 	}
 	return c
 }
 
 func settingFor(verb, unit string) func(*conn, [][]byte) *command {
-	return func(_ *conn, args [][]byte) *command {
-		return lifetimeOption{unit, args[1]}.applyTo(newCommand(wire.Put, okOrNil, [][]byte{args[0], args[2]}, 2), verb)
+	return func(c *conn, args [][]byte) *command {
+		return lifetimeOption{unit, args[1]}.applyTo(c, newCommand(wire.Put, okOrNil, [][]byte{args[0], args[2]}, 2), verb)
 	}
 }
 
-func buildGetEx(_ *conn, args [][]byte) *command {
+func buildGetEx(c *conn, args [][]byte) *command {
 	var lifetime lifetimeOption
 	for options := args[1:]; len(options) > 0; {
 		lower(options[0])
@@ -116,13 +137,13 @@ func buildGetEx(_ *conn, args [][]byte) *command {
 	if lifetime.name == "" {
 		return newCommand(wire.Get, oneValue, args[:1], 1)
 	}
-	return lifetime.applyTo(returningOld(wire.Expire)(nil, args[:1]), "getex")
+	return lifetime.applyTo(c, returningOld(wire.Expire)(nil, args[:1]), "getex")
 }
 
 var expireConditions = map[string]wire.Flags{"nx": wire.IfNoTTL, "xx": wire.IfTTL, "gt": wire.IfLater, "lt": wire.IfSooner}
 
 func expiring(verb, unit string) func(*conn, [][]byte) *command {
-	return func(_ *conn, args [][]byte) *command {
+	return func(c *conn, args [][]byte) *command {
 		var options wire.Options
 		for _, word := range args[2:] {
 			flag, known := expireConditions[string(lower(word))]
@@ -140,8 +161,7 @@ func expiring(verb, unit string) func(*conn, [][]byte) *command {
 		case !ok:
 			return refusing(errNoInteger)
 		}
-		options.TTL, ok = timeUnits[unit].ttl(n, time.Now())
-		if !ok {
+		if !timeUnits[unit].give(&options, n, c) {
 			return invalidTime(verb)
 		}
 		return newCommand(wire.Expire, okCount, args[:1], 1).withOptions(options)
@@ -153,9 +173,12 @@ func buildPersist(_ *conn, args [][]byte) *command {
 }
 
 func readingTTL(unit string) func(*conn, [][]byte) *command {
-	return func(_ *conn, args [][]byte) *command {
+	return func(on *conn, args [][]byte) *command {
 		c := newCommand(wire.Get, expiry, args, 1).withOptions(wire.Options{Flags: wire.ReturnTTL})
 		c.unit = timeUnits[unit]
+		if c.unit.absolute {
+			c.dateError = on.dateError()
+		}
 		return c
 	}
 }

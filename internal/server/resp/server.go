@@ -100,6 +100,9 @@ type Config struct {
 	// Log is told who deletes a span of keys.
 	Log *slog.Logger
 
+	// DateError returns what to add to this machine's date. It may be nil, and must not block.
+	DateError func() time.Duration
+
 	// StopBy says, once serving has ended, until when clients may take their replies. They have at least a command's time.
 	StopBy func() time.Time
 }

@@ -32,7 +32,7 @@ func returningOld(op wire.Op) func(*conn, [][]byte) *command {
 
 var setConditions = map[string]wire.Op{"nx": wire.PutIfAbsent, "xx": wire.PutIfPresent, "ifeq": wire.CompareAndSet}
 
-func buildSet(_ *conn, args [][]byte) *command {
+func buildSet(on *conn, args [][]byte) *command {
 	c := newCommand(wire.Put, okOrNil, args[:2], 2)
 	if len(args) == 2 {
 		return c
@@ -61,7 +61,7 @@ func buildSet(_ *conn, args [][]byte) *command {
 	if lifetime.name == "keepttl" {
 		p.Options.Flags |= wire.KeepTTL
 	}
-	return lifetime.applyTo(c, "set")
+	return lifetime.applyTo(on, c, "set")
 }
 
 func buildDelIfEq(_ *conn, args [][]byte) *command {

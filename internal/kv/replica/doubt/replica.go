@@ -68,7 +68,12 @@ func (d *Doubt) Ask(strangers []ranges.Replica) []ranges.Replica {
 
 // Question returns what to send to those that Ask has returned.
 func (d *Doubt) Question(to ranges.ReplicaID) wire.Message {
-	return wire.Message{Kind: wire.KindAskLog, Range: d.Desc().ID, From: d.Self, To: to, Extra: wire.Extra{Hold: d.inquiry.WantsEntryAfter(d.Desc(), d.Term)}}
+	extra := wire.Extra{Hold: d.inquiry.WantsEntryAfter(d.Desc(), d.Term)}
+	if d.Receipt() != "" || d.State.Dated() { // It wants their ages too.
+		extra.Commit = d.Log.Last()
+		extra.CommitTerm, _ = d.Log.Term(extra.Commit)
+	}
+	return wire.Message{Kind: wire.KindAskLog, Range: d.Desc().ID, From: d.Self, To: to, Extra: extra}
 }
 
 // Hear takes a wire.KindLogEnd, and reports whether only word from the present leader is missing to end the doubt.

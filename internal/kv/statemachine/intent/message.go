@@ -198,15 +198,6 @@ func PartOf(op wire.Op, value []byte) Prepare {
 	return Prepare{}
 }
 
-// CommitsElsewhere reports whether req is a Decide that commits writes to other ranges.
-func CommitsElsewhere(req *wire.Request) bool {
-	if req.Op != wire.Decide {
-		return false
-	}
-	d, _ := DecodeDecide(req.Value)
-	return len(d.Holds) > 0
-}
-
 // A Resolve passes on the word of attempts' homes. The Value of its answer is the end of the range that has applied it.
 type Resolve struct {
 	Commit, Abort []Ticket
