@@ -12,6 +12,7 @@ import (
 type Rights struct {
 	Name               string
 	Readable, Writable ranges.Spans // The first includes the second.
+	Version            uint64       // Of the member list that they are from. It is not encoded.
 }
 
 // New returns the rights to keys with these prefixes.
@@ -81,6 +82,15 @@ func (r *Rights) CheckSpan(use Use, start, end []byte) error {
 		return r.Deny(fmt.Sprintf("%v all keys from %.100q on", use, string(start)))
 	}
 	return r.Deny(fmt.Sprintf("%v all keys from %.100q to %.100q", use, string(start), string(end)))
+}
+
+// Logged returns as much of a key as an audit shows, which is all of any prefix.
+func Logged(key []byte) string {
+	const most = 300
+	if len(key) > most {
+		return string(key[:most]) + "..."
+	}
+	return string(key)
 }
 
 // Append appends r's encoding to b.

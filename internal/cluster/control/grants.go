@@ -46,11 +46,12 @@ func (a *Agent) RightsOf(name string) *rights.Rights {
 		table = &rightsTable{list, make(map[string]*rights.Rights, len(list.Grants))}
 		for _, g := range list.Grants {
 			table.byName[g.Name] = rights.New(g.Name, g.Read, g.Write)
+			table.byName[g.Name].Version = list.Version
 		}
 		a.rights.Store(table)
 	}
 	if r := table.byName[name]; r != nil {
 		return r
 	}
-	return &rights.Rights{Name: name}
+	return &rights.Rights{Name: name, Version: list.Version}
 }

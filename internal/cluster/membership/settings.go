@@ -62,7 +62,7 @@ var settings = []setting{
 	}},
 	// It lets a cache library's clear work. It is off because that would also delete every other program's keys.
 	// Set it on a cluster that is only a cache. See journal/bugs/clear-of-a-cache-empties-the-cluster.md.
-	{"allow-flush", "false", "whether the Redis commands FLUSHDB and FLUSHALL may delete every key of the cluster", func(s *Settings, v string) (err error) {
+	{"allow-flush", "false", "whether the Redis commands FLUSHDB, FLUSHALL and DELRANGE may delete every key of the cluster", func(s *Settings, v string) (err error) {
 		s.AllowFlush, err = parseBool(v)
 		return err
 	}},

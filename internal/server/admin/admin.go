@@ -31,8 +31,8 @@ type Config struct {
 	Metrics prometheus.Gatherer
 	// Keys decide who may do what. Without them, anyone may do anything.
 	Keys *certs.Keyring
-	// Log is told who gives which command. It may be nil.
-	Log *slog.Logger
+	// Audit is told who gives which command. It may be nil.
+	Audit func(credential, message string, args ...any)
 }
 
 // Handler routes every public path. Only the health checks are open to all.
@@ -49,7 +49,7 @@ func Handler(cfg Config) http.Handler {
 	route("GET "+api.Prefix, certs.ReadOnly, rendered(manyAtOnce, cfg.API))
 	route("GET "+api.Prefix+"ranges", certs.ReadOnly, rendered(fewAtOnce, cfg.API))
 	route("GET "+api.Prefix+"heat", certs.ReadOnly, rendered(fewAtOnce, cfg.API))
-	route(api.Prefix, certs.Admin, audited(cfg.Keys, cfg.Log, cfg.API))
+	route(api.Prefix, certs.Admin, audited(cfg.Keys, cfg.Audit, cfg.API))
 	route("/debug/pprof/", certs.Admin, http.HandlerFunc(pprof.Index))
 	route("/debug/pprof/profile", certs.Admin, http.HandlerFunc(pprof.Profile))
 	route("/debug/pprof/symbol", certs.Admin, http.HandlerFunc(pprof.Symbol))

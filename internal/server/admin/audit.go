@@ -3,7 +3,6 @@ package admin
 import (
 	"bytes"
 	"io"
-	"log/slog"
 	"net/http"
 	"strings"
 
@@ -15,8 +14,8 @@ import (
 const loggedBytes = 10 << 10
 
 // audited logs each command that may change the cluster, with its credential and the status of its answer.
-func audited(keys *certs.Keyring, log *slog.Logger, next http.Handler) http.Handler {
-	if keys == nil || log == nil { // Nobody has a credential.
+func audited(keys *certs.Keyring, audit func(credential, message string, args ...any), next http.Handler) http.Handler {
+	if keys == nil || audit == nil { // Nobody has a credential.
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -24,7 +23,7 @@ func audited(keys *certs.Keyring, log *slog.Logger, next http.Handler) http.Hand
 		body, answer := &beginning{ReadCloser: r.Body}, &statusWriter{w, http.StatusOK}
 		r.Body = body
 		next.ServeHTTP(answer, r)
-		log.Info("an operator's command", "credential", credential, "command", strings.TrimPrefix(r.URL.Path, api.Prefix),
+		audit(credential, "an operator's command", "command", strings.TrimPrefix(r.URL.Path, api.Prefix),
 			"request", string(bytes.TrimSpace(body.kept)), "status", answer.status)
 	})
 }

@@ -17,20 +17,26 @@ const (
 )
 
 // A LogQueue is an io.Writer that never waits and never fails, so that nothing that happens to a log holds up its node.
-// It drops the lines that find it full, or that its destination refuses.
+// It drops the lines that find it full, or that its destination refuses. Those of the audit have room of their own: see Config.audit.
 type LogQueue struct {
 	to   io.Writer
 	lost atomic.Int64
 	torn bool // The destination took only a part of a line. Only drain uses it.
 
 	mu      sync.Mutex
-	lines   [][]byte
-	bytes   int
-	drained chan struct{} // Closed when drain ends. Nil while it does not run.
+	lines   []queuedLine
+	bytes   int                    // Of those that have no share.
+	shares  map[string]*auditShare // By credential.
+	drained chan struct{}          // Closed when drain ends. Nil while it does not run.
+}
+
+type queuedLine struct {
+	text []byte
+	room *int // What counts its bytes.
 }
 
 // NewLogQueue returns a LogQueue that passes each line on as soon as it can.
-func NewLogQueue(to io.Writer) *LogQueue { return &LogQueue{to: to} }
+func NewLogQueue(to io.Writer) *LogQueue { return &LogQueue{to: to, shares: map[string]*auditShare{}} }
 
 // Write takes one line.
 func (q *LogQueue) Write(line []byte) (int, error) {
@@ -38,14 +44,19 @@ func (q *LogQueue) Write(line []byte) (int, error) {
 	defer q.mu.Unlock()
 	if q.bytes >= logQueueBytes {
 		q.lost.Add(1)
-		return len(line), nil
+	} else {
+		q.add(bytes.Clone(line), &q.bytes)
 	}
-	q.lines, q.bytes = append(q.lines, bytes.Clone(line)), q.bytes+len(line)
+	return len(line), nil
+}
+
+func (q *LogQueue) add(line []byte, room *int) {
+	q.lines = append(q.lines, queuedLine{line, room})
+	*room += len(line)
 	if q.drained == nil {
 		q.drained = make(chan struct{})
 		go q.drain()
 	}
-	return len(line), nil
 }
 
 func (q *LogQueue) drain() {
@@ -71,9 +82,10 @@ func (q *LogQueue) next() (line []byte, more bool) {
 		q.lines, q.drained = nil, nil
 		return nil, false
 	}
-	line = q.lines[0]
-	q.lines[0], q.lines, q.bytes = nil, q.lines[1:], q.bytes-len(line)
-	return line, true
+	first := q.lines[0]
+	q.lines[0], q.lines = queuedLine{}, q.lines[1:]
+	*first.room -= len(first.text)
+	return first.text, true
 }
 
 // Flush waits until the queue is empty, or for logFlushTime.

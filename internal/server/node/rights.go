@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -17,8 +16,8 @@ import (
 // checkRights judges a native request of the role limited, which denial has let pass. An op that it does not list is refused.
 // TestEveryOpIsJudgedByItsKeys checks that.
 func checkRights(r *rights.Rights, req *wire.Request) error {
-	if req.Op == wire.Get && req.Options == (wire.Options{Flags: wire.ReturnClock}) { // It reads no key, and the write behind it has the clearer refusal.
-		return nil
+	if req.Op == wire.Get && req.Options == (wire.Options{Flags: wire.ReturnClock}) && !r.Readable.Contains(codec.View(req.Key)) {
+		return r.CheckKey(rights.Write, req.Key) // It comes before a write. Its answer would tell which range has the key.
 	}
 	switch req.Op {
 	case wire.Scan:
@@ -64,7 +63,7 @@ const (
 
 // A deleteLog says who has deleted many keys through the native port.
 type deleteLog struct {
-	log *slog.Logger
+	audit func(credential, message string, args ...any)
 
 	mu     sync.Mutex
 	logged map[string]bool // Since the time below.
@@ -83,7 +82,7 @@ func (d *deleteLog) note(who transport.Principal, req *wire.Request) {
 		}
 	}
 	if len(keys) >= massDelete && d.isFirst(who.Name) {
-		d.log.Info("a client deletes many keys", "credential", who.Name, "keys", len(keys), "first", string(keys[0]), "last", string(keys[len(keys)-1]))
+		d.audit(who.Name, "a client deletes many keys", "keys", len(keys), "first", rights.Logged(keys[0]), "last", rights.Logged(keys[len(keys)-1]))
 	}
 }
 

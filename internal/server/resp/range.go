@@ -21,6 +21,7 @@ type scan struct {
 	limit      int    // The most keys to read.
 	reverse    bool
 	only       *ranges.Spans // Unless it is nil, pipeline.call passes over all other keys.
+	warrant    *warrant
 
 	pattern pattern // Picks the keys that SCAN and KEYS return.
 	ofType  string  // And if it is not empty, only those of which TYPE says this.
@@ -88,7 +89,7 @@ func (p *pipeline) startScan(c *command) {
 // startPage asks for the next page of a RANGE.
 func (p *pipeline) startPage(c *command, from []byte) {
 	s := c.scan
-	p.server.Backend.StartFor(p.party(), s.pageFrom(from), c.timeLeft(), func(r wire.Response, err error) {
+	take := func(r wire.Response, err error) {
 		// Until the scan finishes, only its one outstanding request touches these.
 		page := encodePage(r.Pairs, c.resp3)
 		s.pages, s.read, s.items = append(s.pages, page), s.read+len(r.Pairs), s.items+2*len(r.Pairs)
@@ -106,21 +107,37 @@ func (p *pipeline) startPage(c *command, from []byte) {
 			s.pages = nil
 		}
 		p.requestEnded(c)
-	})
+	}
+	if r, lapsed, err := p.lapse(s); lapsed {
+		take(r, err)
+	} else {
+		p.server.Backend.StartFor(p.party(), s.pageFrom(from), c.timeLeft(), take)
+	}
 }
 
-func buildDelRange(_ *conn, args [][]byte) *command {
+// everything is the least span that counts as all keys. Besides open ends, people write bounds such as "\x00", "~" and "zzz" for that.
+var everything = ranges.Span{Start: "0", End: "z"}
+
+func buildDelRange(c *conn, args [][]byte) *command {
 	if max(len(args[0]), len(args[1])) > wire.MaxBoundBytes {
 		return refusing(errLongKey)
 	}
-	return &command{op: wire.Commit, shape: deletion, scan: &scan{start: args[0], end: args[1]}}
+	cmd := &command{op: wire.Commit, shape: deletion, scan: &scan{start: args[0], end: args[1]}}
+	if (ranges.Spans{{Start: string(args[0]), End: string(args[1])}}).Covers(everything) && !c.holder.limited { // No grant is that wide.
+		return c.asFlush(cmd)
+	}
+	return cmd
 }
 
 func buildFlush(c *conn, args [][]byte) *command {
 	if len(args) > 0 && !is(args[0], "SYNC") && !is(args[0], "ASYNC") {
 		return refusing(errSyntax)
 	}
-	cmd := &command{op: wire.Commit, shape: deletion, scan: new(scan), text: []byte(okReply)}
+	return c.asFlush(&command{op: wire.Commit, shape: deletion, scan: new(scan), text: []byte(okReply)})
+}
+
+// asFlush refuses a deletion, unless the operator allows those of all keys.
+func (c *conn) asFlush(cmd *command) *command {
 	if allowed, err := c.allowsFlush(); err != nil {
 		cmd.fail(tryAgain, "the setting allow-flush cannot be read: "+router.Reason(err))
 	} else if !allowed {

@@ -122,8 +122,6 @@ func (c *conn) checkVerb(v *verb, args [][]byte) error {
 		return c.rights().Deny("use '" + v.name + "'")
 	case v.name == "script" && is(args[0], "FLUSH"):
 		return c.rights().Deny("flush the scripts, which all clients share")
-	case c.transaction != nil && (v.name == "auth" || v.name == "hello"): // The commands behind it would be judged as another's.
-		return c.rights().Deny("log in within a transaction")
 	}
 	return nil
 }
@@ -259,10 +257,16 @@ func denialOf(err error) (reply []byte, denied bool) {
 	return nil, false
 }
 
-// logDeletion says who is about to delete a span of keys.
+// logDeletion says who is about to delete a span of keys. It refuses a deletion that would go unlogged.
 func (c *conn) logDeletion(v *verb, cmd *command) {
-	if c.server.Log != nil && cmd.failed == "" {
-		c.server.Log.Info("a client deletes many keys", "credential", c.holder.credential, "from", c.raw.RemoteAddr().String(),
-			"command", v.name, "start", string(cmd.scan.start), "end", string(cmd.scan.end))
+	s := cmd.scan
+	if c.server.Audit == nil || cmd.failed != "" || !s.covers(s.start) {
+		return
+	}
+	c.pipe.pause()
+	defer c.pipe.resume()
+	if !c.server.Audit(c.server.budget/2, c.holder.credential, "a client deletes many keys", "from", c.raw.RemoteAddr().String(),
+		"command", v.name, "start", rights.Logged(s.start), "end", rights.Logged(s.end)) {
+		cmd.fail(tryAgain, "the node's log has no room for more of this credential's deletions")
 	}
 }

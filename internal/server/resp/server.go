@@ -97,8 +97,9 @@ type Config struct {
 
 	// Rights returns those of a Limited connection, or nil if the node cannot tell yet. It must not block.
 	Rights func(name string) *rights.Rights
-	// Log is told who deletes a span of keys.
-	Log *slog.Logger
+	// Audit logs who deletes a span of keys, or returns false if it has found no room for that in time. It may be nil.
+	Audit func(wait time.Duration, credential, message string, args ...any) bool
+	Log   *slog.Logger
 
 	// DateError returns what to add to this machine's date. It may be nil, and must not block.
 	DateError func() time.Duration

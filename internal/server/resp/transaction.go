@@ -48,6 +48,8 @@ func (c *conn) queue(v *verb, args [][]byte) *command {
 	switch t := c.transaction; {
 	case slices.Contains(spansKeys, v.name) || slices.Contains(subscribing, v.name) || v.name == "script" || v.name == "pubsub":
 		return refusingUnlikeRedis(fmt.Sprintf("ERR '%s' cannot be part of a transaction", v.name))
+	case c.server.Auth != nil && logsIn(v, args): // All of a transaction is one credential's.
+		return refusingUnlikeRedis(noPerm + " no login can be part of a transaction")
 	case v.name == "client" && is(args[0], "LIST"): // EXEC would make all of their long replies at once.
 		return refusingUnlikeRedis("ERR 'client list' cannot be part of a transaction")
 	case v.name == "select" && string(args[0]) != "0": // The commands behind it are not meant for this database.
@@ -58,6 +60,10 @@ func (c *conn) queue(v *verb, args [][]byte) *command {
 		t.queued, t.held, c.reserved = append(t.queued, queued{v, slices.Clone(args)}), t.held+c.reserved, 0
 	}
 	return replying([]byte(queuedReply))
+}
+
+func logsIn(v *verb, args [][]byte) bool {
+	return v.name == "auth" || v.name == "hello" && slices.ContainsFunc(args, func(arg []byte) bool { return is(arg, "AUTH") })
 }
 
 // kept returns the bytes that are reserved for what is queued or watched.
@@ -125,6 +131,8 @@ func (c *conn) exec([][]byte) *command {
 		return refusing("ERR EXEC without MULTI")
 	case t.refusal != "":
 		return refusing(t.refusal)
+	case slices.ContainsFunc(t.queued, func(q queued) bool { return q.verb.access > c.access }): // Its password's role has been lowered since.
+		return refusing(errReadOnly + "; the transaction is discarded")
 	case c.otherDB:
 		return refusing("EXECABORT " + errOtherDB)
 	case !c.server.joined():
