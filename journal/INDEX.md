@@ -147,6 +147,7 @@ Written by `go run ./tools/journal`.
 - [Shares follow room](decisions/unequal-disks.md)
 - [Rolling upgrades](decisions/upgrades.md)
 - [Values: beside their keys, or separated](decisions/values.md)
+- [A limited client's routes are cut to its grant](decisions/veiled-routes.md)
 - [The asker's clock vouches for the lease](decisions/vouched-reads.md)
 - [A replica that has lost its data waits](decisions/waiting-replicas.md)
 - [Weights in place of verdicts](decisions/weights.md)
@@ -374,7 +375,9 @@ Written by `go run ./tools/journal`.
 - [The error of `DeleteRange` was not `ErrClosed` after `Close`](bugs/deleterange-drops-its-cause.md)
 - [Deleting small values from a full disk wedges it for good](bugs/deletes-wedge-a-full-disk.md)
 - [`FLUSHDB` and `DELRANGE` deleted what their client wrote after it had left](bugs/deletion-outlives-its-client.md)
+- [A running `DELRANGE` or `FLUSHDB` outlived its grant, password or certificate](bugs/deletion-outlives-its-right.md)
 - [Several `FLUSHDB`s or `DELRANGE`s at once crawled](bugs/deletions-of-one-span-crawl.md)
+- [`DELRANGE "" ""` emptied a cluster that refused `FLUSHDB`](bugs/delrange-of-everything.md)
 - [The simulator called a stated case of a late key a broken promise](bugs/destroyed-voter-passes-for-a-late-key.md)
 - [A sound cluster warned of an unfinished restore for ever](bugs/doubt-about-a-restore-never-ends.md)
 - [Voters in doubt wait for good for a leader that has restarted](bugs/doubters-wait-for-a-former-leader.md)
@@ -542,6 +545,7 @@ Written by `go run ./tools/journal`.
 - [A log that relocates to make room fills the disk](bugs/log-copies-fill-the-disk.md)
 - [The scrub of the Raft log checks memory, and not the disk](bugs/log-scrub-reads-memory.md)
 - [The log's spare file took a full disk's last room](bugs/log-spare-takes-the-last-room.md)
+- [A limited and a read-only password together could write any key](bugs/login-widens-a-transaction.md)
 - [A copy from when a node was alone votes for a replica that it has never heard of](bugs/lone-copy-votes-for-a-stranger.md)
 - [A cluster's only node had its token, and yet waited for `drover trust`](bugs/lone-node-waits-after-a-backup.md)
 - [A range with one replica waits for the operator if it loses an unflushed entry](bugs/lone-replica-loses-an-entry.md)
@@ -739,6 +743,7 @@ Written by `go run ./tools/journal`.
 - [A rollout on Kubernetes does not wait for a pod that is down](bugs/rollout-with-a-pod-down.md)
 - [One bad bit in `roster.json` stops a node for good, or spreads to all nodes](bugs/roster-bit.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bugs/rot-between-frames-spoils-the-parity.md)
+- [A limited Go client learned other teams' keys from routes](bugs/routes-show-foreign-keys.md)
 - [rueidis and valkey-go served stale reads from their caches](bugs/rueidis-caches-a-read.md)
 - [Saving a revocation made every password fail for a moment](bugs/saving-a-revocation-voids-passwords.md)
 - [A pipelined scan passes a write that got `TRYAGAIN`](bugs/scan-passes-a-refusal.md)
@@ -819,6 +824,7 @@ Written by `go run ./tools/journal`.
 - [A leader's clock that began to gain expired keys early until heartbeats showed that](bugs/sudden-gain-expires-keys-early.md)
 - [Another node's start deleted the token that proved a lone node's disk old](bugs/sweep-takes-a-lone-nodes-token.md)
 - [A candidate could get a whole move, and know none of it to have committed](bugs/tail-hides-the-commit.md)
+- [A limited credential could make a node drop lines of its audit](bugs/tenant-drops-audit-lines.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bugs/three-bits-pass-for-one.md)
 - [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bugs/tls-backlog-passes-a-refusal.md)
 - [Under TLS, a blocked pop outlived its client's close](bugs/tls-close-goes-unseen.md)
