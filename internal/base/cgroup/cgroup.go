@@ -59,6 +59,9 @@ func numbers(dir string, names ...string) (all []int64) {
 	return all
 }
 
+// unescape undoes what the kernel does to the paths in mountinfo, which procfs leaves as they are.
+var unescape = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+
 // directories returns those of the process's groups that may have a controller, and of all above them that are mounted.
 func directories(proc, controller string) (dirs []string) {
 	fs, err := procfs.NewFS(proc)
@@ -75,14 +78,14 @@ func directories(proc, controller string) (dirs []string) {
 		for _, m := range mounts {
 			_, has := m.SuperOptions[controller]
 			holds := m.FSType == "cgroup2" && g.HierarchyID == 0 || m.FSType == "cgroup" && has && slices.Contains(g.Controllers, controller)
-			below, err := filepath.Rel(m.Root, g.Path)
+			below, err := filepath.Rel(unescape(m.Root), g.Path)
 			if !holds || err != nil || !filepath.IsLocal(below) {
 				continue
 			}
 			for ; below != "."; below = filepath.Dir(below) {
-				dirs = append(dirs, filepath.Join(m.MountPoint, below))
+				dirs = append(dirs, filepath.Join(unescape(m.MountPoint), below))
 			}
-			dirs = append(dirs, m.MountPoint)
+			dirs = append(dirs, unescape(m.MountPoint))
 		}
 	}
 	return dirs

@@ -26,6 +26,8 @@ func TestTheLeastLimitOfAnyLevelCounts(t *testing.T) {
 			"cpu/cpu.cfs_quota_us": "150000", "cpu/cpu.cfs_period_us": "100000", "cpu/c/cpu.cfs_quota_us": "-1", "cpu/c/cpu.cfs_period_us": "100000",
 			"memory/memory.limit_in_bytes": "900", "memory/c/memory.limit_in_bytes": "9223372036854771712",
 		}, 1.5, 900},
+		"escaped names": {`36 27 0:32 /machine-db\134x2d1.scope ROOT/my\040fs rw - cgroup2 cgroup2 rw`, `0::/machine-db\x2d1.scope/a`,
+			map[string]string{"my fs/cpu.max": "200000 100000", "my fs/a/memory.max": "900"}, 2, 900},
 		"outside the mount": {v1, "1:memory:/other", map[string]string{"memory/memory.limit_in_bytes": "900"}, 0, 0},
 	} {
 		root := t.TempDir()
