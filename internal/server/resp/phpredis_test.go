@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // wantPhpredisToThrow reads the reply to a scan as phpredis 5 does. Unless that is a cursor and an array, it returns false, as at the end.
@@ -145,6 +146,16 @@ func thrownByPhpredis(t *testing.T, err error, code string) string {
 		try { `+code+`; } catch (RedisException $e) { echo $e->getMessage(); }
 		try { $r->ping(); } catch (RedisException $e) { $r->connect($argv[1], (int) $argv[2]); } echo $r->echo("; in step");`, host, port).CombinedOutput()
 	return string(out)
+}
+
+func TestPhpredisThrowsAtAFailedCommandThatAnswersWithAnArray(t *testing.T) {
+	needPhpredis(t)
+	if knownbug.Expect(t, "phpredis-returns-false-for-a-failed-array", "it threw nothing") {
+		return
+	}
+	if got := thrownByPhpredis(t, router.ErrUnknown, `$r->zPopMin("b")`); !strings.HasPrefix(got, unknown) {
+		t.Errorf("it threw nothing, and gave %q", got)
+	}
 }
 
 func needPhpredis(t *testing.T) {
