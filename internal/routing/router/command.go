@@ -28,6 +28,9 @@ type Command struct {
 	// Party is as for StartFor.
 	Party admission.Party
 
+	// Unwanted, if it is set, is asked just before each attempt. True is as Abandon. It must not block, or use the router.
+	Unwanted func() bool
+
 	call      atomic.Pointer[chainCall] // Nil until it is pushed.
 	abandoned atomic.Bool
 }

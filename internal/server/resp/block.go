@@ -24,8 +24,8 @@ const (
 	// A key is polled after firstPollGap, and then ever less often, down to once in lastPollGap. A node makes about one poll in pollSpacing at most.
 	firstPollGap, lastPollGap, pollSpacing = time.Millisecond, 20 * time.Millisecond, time.Second / 5000
 
-	// The socket is asked whether the client has left just before each run, and so often during one, and between two.
-	lookDuringRun, lookBetweenRuns = time.Millisecond, 100 * time.Millisecond
+	// The socket is asked whether the client has left just before each attempt at a run, and so often between two runs.
+	lookBetweenRuns = 100 * time.Millisecond
 
 	// claimBytes is about what the node keeps for each key of a blocked command, besides a copy of that.
 	claimBytes = 512
@@ -46,7 +46,7 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		return refusing(string(errNoMemory))
 	}
 	c.reserved += bytes
-	if last := c.runBlocked(cmd); last != nil {
+	if last := c.runBlocked(cmd, nil); last != nil {
 		return last
 	}
 	cmd.atom.woken = true
@@ -74,7 +74,7 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		if _, unread := p.input(); unread >= fullSocketBytes && wait.Takes() && !c.mustUnblock() {
 			return refusing(tryAgain + " so much is sent behind this command that the node cannot tell whether its client has left")
 		}
-		if last := c.runBlocked(cmd); last != nil {
+		if last := c.runBlocked(cmd, w); last != nil {
 			return last
 		}
 		c.server.blocked.rest(w)
@@ -112,8 +112,8 @@ func (c *conn) readKey(key []byte) ([]byte, error) {
 	return c.server.get(key)
 }
 
-// runBlocked runs the command once. It returns nil if that has found nothing, and otherwise what is left to be submitted.
-func (c *conn) runBlocked(cmd *command) *command {
+// runBlocked runs the command once. It returns nil if that has found nothing, and otherwise what is left to be submitted. w is nil for the first run.
+func (c *conn) runBlocked(cmd *command, w *waiter) *command {
 	p := c.pipe
 	c.recheckPassword()
 	if c.access < cmd.atom.call.verb.access {
@@ -137,8 +137,13 @@ func (c *conn) runBlocked(cmd *command) *command {
 		return run
 	}
 	run.resp3, run.atom.hidesNil, run.atom.woken = c.resp3, true, cmd.atom.woken
-	defer p.lookClosely()()
+	if len(run.parts) > 0 && p.tcp != nil { // The lookout would allow it half a second.
+		run.parts[0].Unwanted = p.tcp.PeerClosed
+	}
 	p.submit(run)
+	if w != nil {
+		c.server.blocked.sent(w)
+	}
 	p.await(func() bool { return run.finished })
 	if run.errorText() == "" && run.text == nil {
 		return nil
@@ -153,26 +158,6 @@ func (c *conn) mustUnblock() bool {
 	c.pipe.mu.Lock()
 	defer c.pipe.mu.Unlock()
 	return c.pipe.closing() || c.leaving()
-}
-
-// lookClosely keeps a run from being sent, or sent again, once its client has closed. The lookout would allow it half a second.
-func (p *pipeline) lookClosely() (stop func()) {
-	var stopped atomic.Bool
-	var look func()
-	look = func() {
-		switch {
-		case stopped.Load():
-		case p.tcp != nil && p.tcp.PeerClosed():
-			p.stopSending(clientHasLeft)
-		default:
-			time.AfterFunc(lookDuringRun, look)
-		}
-	}
-	first := time.AfterFunc(lookDuringRun, look)
-	return func() {
-		stopped.Store(true)
-		first.Stop()
-	}
 }
 
 // awaitWaking returns false once the time is up. It also returns if the connection is to end, which the next run then sees to.
@@ -231,6 +216,7 @@ type waiter struct {
 	claims []*claim
 	woken  *poller // By which, until it has run.
 	err    error   // Of that one's polls, if it was for those.
+	next   *waiter // The one behind it, of those that a poll has found something for. See passOn.
 }
 
 type claim struct {
@@ -263,6 +249,7 @@ func (b *blocked) remove(w *waiter) {
 	b.server.figures.blocked.Add(-1)
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	w.passOn()
 	for _, c := range w.claims {
 		p := c.poller
 		p.claims.Remove(c.place)
@@ -271,6 +258,28 @@ func (b *blocked) remove(w *waiter) {
 			delete(b.pollers, p.key)
 			b.count.Add(-1)
 		}
+	}
+}
+
+// sent follows the sending of w's run.
+func (b *blocked) sent(w *waiter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w.passOn()
+}
+
+// passOn wakes the next. Waiters that were woken all at once would race, and the youngest mostly win. The lock must be held.
+func (w *waiter) passOn() {
+	if w.next != nil {
+		w.next.signal()
+		w.next = nil
+	}
+}
+
+func (w *waiter) signal() {
+	select {
+	case w.wake <- struct{}{}:
+	default: // It has run meanwhile for another reason.
 	}
 }
 
@@ -285,6 +294,7 @@ func (b *blocked) failure(w *waiter) error {
 func (b *blocked) rest(w *waiter) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	w.passOn() // A poll may have come since its run was sent.
 	w.woken = nil
 }
 
@@ -335,17 +345,25 @@ func (b *blocked) polled(p *poller, stock collection.Stock, err error) {
 		for place := p.claims.Front(); place != nil; place = place.Next() {
 			if w := place.Value.(*claim).waiter; w.woken == nil {
 				w.woken, w.err = p, err
-				w.wake <- struct{}{}
+				w.signal()
 			}
 		}
 	}
 	p.gap = min(2*p.gap, lastPollGap)
+	var before *waiter
 	for place := p.claims.Front(); place != nil && stock != (collection.Stock{}); place = place.Next() {
 		c := place.Value.(*claim)
 		w := c.waiter
 		if w.woken == nil && c.Tries(stock) {
+			if before == nil || !w.takes {
+				w.signal()
+			} else {
+				before.next = w
+			}
 			w.woken, p.gap = p, firstPollGap
-			w.wake <- struct{}{}
+			if w.takes {
+				before = w
+			}
 		}
 		if w.woken == p && w.takes {
 			stock.Count--

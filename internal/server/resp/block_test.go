@@ -116,7 +116,7 @@ func TestAPopIsNotSentAgainOnceItsClientHasLeft(t *testing.T) {
 		c.send("BLPOP q 0")
 		time.Sleep(leastTimeout / 10)
 		c.Close()
-		time.Sleep(2 * lookDuringRun)
+		time.Sleep(2 * time.Millisecond)
 		before := sent.Load()
 		time.Sleep(5 * time.Second)
 		if before == 0 || sent.Load() != before {
@@ -283,6 +283,55 @@ func TestABlockedCommandFailsIfItsKeyCannotBeRead(t *testing.T) {
 		patient.expect("-TRYAGAIN")
 		if took := time.Since(began); took > 2*d.budget+time.Second {
 			t.Errorf("the error took %v", took)
+		}
+	})
+}
+
+func TestWaitersWhoAreWokenTogetherAreServedOldestFirst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := open(t, nil)
+		push, waiters := []string{"RPUSH", "q"}, []*client{}
+		for i := range 50 {
+			push, waiters = append(push, fmt.Sprint(i)), append(waiters, d.dial())
+			waiters[i].send("BLPOP q 0")
+			time.Sleep(time.Second)
+		}
+		d.dial().sendRaw(encode(push...))
+		for i, c := range waiters {
+			c.expect(fmt.Sprintf("['q' '%d']", i))
+		}
+	})
+}
+
+// A countedSocket counts the questions whether its client has closed.
+type countedSocket struct {
+	watched
+	asked *atomic.Int64
+}
+
+func (s countedSocket) PeerClosed() bool {
+	s.asked.Add(1)
+	return s.watched.PeerClosed()
+}
+
+// Otherwise a longer queue takes more CPU, which makes it longer yet.
+func TestAPopThatWaitsForItsLeaderCostsNothingMeanwhile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const wait = leastTimeout - time.Millisecond
+		var asked atomic.Int64
+		d := openRouted(t, func(call *transport.Call) {
+			time.AfterFunc(wait, func() { call.Reply(wire.Response{Value: []byte("+job\r\n")}) })
+		})
+		c := d.dial()
+		c.script("PING => PONG")
+		d.pauses.mu.Lock()
+		for p := range d.pauses.pipes {
+			p.tcp = countedSocket{p.tcp, &asked}
+		}
+		d.pauses.mu.Unlock()
+		c.script("BLPOP q 0 => job")
+		if asked.Load() > 5 {
+			t.Errorf("the socket was asked %d times", asked.Load())
 		}
 	})
 }
