@@ -244,6 +244,7 @@ Written by `go run ./tools/journal`.
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A nearly full voter refuses the only copy, which takes it for a learner](bugs/only-copy-takes-a-voter-for-a-learner.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
+- [phpredis returns `false` for a failed command that answers with an array](bugs/phpredis-returns-false-for-a-failed-array.md)
 - [A restore of a prefix shows parts of transactions](bugs/prefix-restore-shows-parts.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
@@ -286,6 +287,7 @@ Written by `go run ./tools/journal`.
 - [A bad line in `passwords` kept a node from starting again](bugs/bad-password-line-stops-a-start.md)
 - [One bad sector in a small file makes a node exit at every start](bugs/bad-sector-in-a-small-file.md)
 - [A blocked command answered nil, although its element had been confirmed long before](bugs/blocked-command-guesses-nil.md)
+- [Thousands of blocking pops collapsed a queue](bugs/blocked-pops-collapse-a-queue.md)
 - [A node whose port was blocked passed `/readyz`](bugs/blocked-port-is-ready.md)
 - [A fork went unnoticed if the boots that show it were told, or saved, too late](bugs/boots-are-told-too-late.md)
 - [With one node down, a brief stall of a follower's disk deposed every leader](bugs/brief-stall-deposes-a-needed-leader.md)
@@ -401,6 +403,7 @@ Written by `go run ./tools/journal`.
 - [A node that was down and held nothing stayed suspect while planners kept changing](bugs/empty-node-stays-suspect.md)
 - [Quotes, comments and blanks in an environment file became part of a setting](bugs/environment-files-keep-quotes.md)
 - [After an overload, phpredis 6 returned other keys' values](bugs/error-in-place-of-queued-shifts-replies.md)
+- [A container's limits were missed if its group's name had an escape](bugs/escaped-name-hides-a-containers-limits.md)
 - ["Even" allowed up to 5% more than one range of bytes](bugs/even-allows-more-than-one-range.md)
 - [`wait --even` returned just before a dead node came back empty](bugs/even-before-a-dead-node-returns.md)
 - [`EXEC` was null although nothing had changed](bugs/exec-is-null-for-no-known-reason.md)
@@ -893,3 +896,4 @@ Written by `go run ./tools/journal`.
 - [The boundaries of `drover split` merged away at once](bugs/wrong-date-undoes-splits.md)
 - [The handler of `xpcall` got a string where Redis gives it a table](bugs/xpcall-gets-a-string.md)
 - [With a late voter, a tie still split the vote](bugs/yield-ends-before-the-answer.md)
+- [Of several waiters, the youngest was mostly served first](bugs/youngest-waiter-is-served-first.md)

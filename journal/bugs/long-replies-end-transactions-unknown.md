@@ -28,3 +28,5 @@ Of 100 transactions from the Go client, each with a put and 30 gets of 1 MB, 46 
 **An independent test** found two faults in that mend.
 `EXEC`s that waited for a lost range used up the Redis port's promises, so `GETDEL`s of sound ranges were refused. A home now hears from all its ranges before it asks for room. In that test's case, run again, none was refused. `TestNoRoomIsAskedForWhileARangeIsLost` checks it.
 And across a cut link, each `EXEC` that needs room took half a second, since the router left the follower that relayed the refusal. [That is mended](exec-is-slow-across-a-cut-link.md).
+
+**Scripts are mended in 0.6.0,** since [their port takes a long reply before they commit](long-reply-is-lost-with-its-leader.md). Their test passes, and is now part of the gate.

@@ -17,9 +17,7 @@ import (
 )
 
 func TestScriptsWithLongRepliesAreServedOrRefused(t *testing.T) {
-	if knownbug.ExpectHeavy(t, "long-replies-end-transactions-unknown", "ended as unknown for want of room") {
-		return
-	}
+	needsCores(t, 4)
 	const crowd, script = 300, `redis.call("SET", KEYS[1], "v") return string.rep("v", 1000000)`
 	c := start(t, localcluster.Options{Dir: localtest.MemoryDir(t), Flags: []string{"--memory", "256MiB"}})
 	split := []string{"split"}
