@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/server/collection"
 )
@@ -49,6 +50,11 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 	if last := c.runBlocked(cmd, nil); last != nil {
 		return last
 	}
+	giveBack, refused := c.keepWhileBlocked()
+	if refused != nil {
+		return refused
+	}
+	defer giveBack()
 	cmd.atom.woken = true
 	c.deadline = time.Time{} // One that has passed would keep TLS from reading ahead.
 	c.socket.SetReadDeadline(c.deadline)
@@ -80,6 +86,19 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		c.server.blocked.rest(w)
 	}
 	return replying(appendNilArray(nil, c.resp3))
+}
+
+// keepWhileBlocked asks whether the command that is being read may keep its memory for as long as it likes.
+func (c *conn) keepWhileBlocked() (giveBack func(), refused *command) {
+	share, account := &c.server.blocked.share, c.pipe.account
+	if c.reserved > share.Most(account) {
+		return nil, refusing("ERR the node has too little memory to wait for so many keys")
+	}
+	giveBack, ok := share.Take(account, c.reserved)
+	if !ok {
+		return nil, refusing(tryAgain + " commands that wait for many keys hold too much of the node's memory")
+	}
+	return giveBack, nil
 }
 
 // lookAt reports whether the command is worth running now. It only reads, so an idle worker costs no commit, and meets no UNKNOWN.
@@ -194,6 +213,7 @@ func (c *command) setReply(text []byte) {
 type blocked struct {
 	server *server
 	count  atomic.Int64 // Of pollers.
+	share  quota.Share
 
 	mu      sync.Mutex
 	pollers map[string]*poller
