@@ -226,6 +226,7 @@ Written by `go run ./tools/journal`.
 
 ## Open bugs
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
+- [A library that times out in a failover applies a write twice, or loses its `WATCH`](bugs/a-resend-after-a-timeout.md)
 - [A tray that is cut short is salvaged again and again](bugs/a-short-tray-is-salvaged-for-ever.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
@@ -645,6 +646,7 @@ Written by `go run ./tools/journal`.
 - [After a `scan` in another database, phpredis took a `PONG` for a value or an `OK`](bugs/phpredis-takes-a-pong-for-a-value.md)
 - [phpredis waited for a minute after an `EXEC` that had failed, or took it for a failed `WATCH`](bugs/phpredis-waits-after-a-failed-exec.md)
 - [Another client's `MGET` hung a Redis pipeline, which was then closed](bugs/pipeline-misses-its-wake-up.md)
+- [A pipeline of reads took a node to four times its memory](bugs/pipeline-of-reads-exhausts-memory.md)
 - [A pipeline's commands passed each other, and updates were lost](bugs/pipelines-pass-each-other.md)
 - [Pipelines of small commands ran every replica out of memory, again at each start](bugs/pipelines-poison-the-log.md)
 - [After a failed `WATCH`, an unrelated `EXEC` is null](bugs/plain-exec-is-null-after-a-failed-watch.md)

@@ -19,3 +19,7 @@ Other libraries, which send the same bytes, would then send the whole pipeline a
 
 **The proof that no reply can mend it has fallen.** It needed each library to stay on its connection, since only there did a read tell the outcome. [Now any read does](../decisions/reads-after-a-deadline.md), so the I/O error that undid the padded `QUEUED` does no harm.
 [An independent check](../measurements/proofs-of-limits.md) saw 5.3.7 throw with it, and stay in step. It is one more rule for one library, and redis-rb 5, which resends after an I/O error and does not greet, has not been tried with it.
+
+**Three ways were left in 0.5.0.** An independent test of default settings got an empty array for an `EXEC` that had applied: if exactly 16,384 bytes came before it, or a `rawCommand` in lower case. `TRYAGAIN` was always hidden.
+The node now reads what has arrived before it lets a `QUEUED` go, does not look at the case of the command before, and pads for `TRYAGAIN` too. That was unsafe while the rest of a pipeline went on, and [now it fails too](../decisions/one-order-for-a-connection.md).
+The cost is that go-redis 6 reports both errors of a transaction as I/O errors, and phpredis 6.4 and redigo 1.6 also `TRYAGAIN`. That follows from their limit on a line, and was not run again. `TestNoWayOfSendingATransactionHidesItsErrorFromPhpredis` has the three ways.

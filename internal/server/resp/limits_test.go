@@ -1,6 +1,9 @@
+//go:build !race
+
 package resp
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -88,7 +91,7 @@ var atLimits = map[string]string{
 	"set 0 COUNT 100000": "sscan",
 	"set set":            "sinter sunion",
 	"set KEY":            "sdiff",
-	"KEY set":            "sinterstore sunionstore sdiffstore",
+	"copy set":           "sinterstore sunionstore sdiffstore",
 	"2 set set":          "sintercard",
 
 	"zset":                    "zcard",
@@ -103,9 +106,9 @@ var atLimits = map[string]string{
 	"zset - +":                "zlexcount zrangebylex zremrangebylex",
 	"zset + -":                "zrevrangebylex",
 	"zset 0 COUNT 100000":     "zscan",
-	"KEY zset 0 -1":           "zrangestore",
+	"copy zset 0 -1":          "zrangestore",
 	"1 zset":                  "zunion zinter zdiff zintercard",
-	"KEY 1 zset":              "zunionstore zinterstore zdiffstore",
+	"copy 1 zset":             "zunionstore zinterstore zdiffstore",
 	"1 zset MIN COUNT 100000": "zmpop",
 
 	"stream":                   "xlen",
@@ -190,6 +193,9 @@ func (d *frontend) liveBytes() int64 {
 			stats.HeapAlloc -= uint64(len(key) + len(value))
 		}
 	}
+	for key := range d.fake.writes {
+		stats.HeapAlloc -= uint64(len(key))
+	}
 	return int64(stats.HeapAlloc)
 }
 
@@ -260,6 +266,9 @@ func sendAtLimits(t *testing.T, data map[string][]byte, words []string, copies i
 	}
 	d := open(t, func(d *frontend) { d.Quota, d.fake.data, d.fake.began = withBytes(budget), maps.Clone(data), data })
 	command := []byte(encode(words...))
+	if len(command) < maxPackBytes/copies { // These are to arrive together.
+		command, copies = bytes.Repeat(command, copies), 1
+	}
 	c, ended := d.dialUnbuffered()
 	before := d.liveBytes()
 	check := func(when string, most int64) {

@@ -50,6 +50,9 @@ func (p *pipeline) look() {
 	p.mu.Lock()
 	l := &p.lookout
 	gaveUp := p.current != nil && p.gaveUp(clock.Now().Sub(l.since))
+	if p.current != nil && clock.Now().Sub(p.sent.began) >= leastTimeout {
+		p.setLate(true)
+	}
 	l.due = p.current != nil && !gaveUp
 	if l.due {
 		l.timer.Reset(max(l.since.Add(leastTimeout).Sub(clock.Now()), lookInterval))

@@ -108,7 +108,7 @@ func (w *pauseWatch) metUnaccepted(tcp watched) time.Duration {
 	return age
 }
 
-// waitedOut notes a pause that has just ended. It takes no lock of the pipeline's.
+// waitedOut notes a pause that has just ended. Nobody may hold the pipeline's lock and ask for the pause watch's.
 func (p *pipeline) waitedOut(pause time.Duration) {
 	if earlier := p.wait.Load(); earlier != nil && p.offset.Load() < earlier.arrived {
 		pause = max(pause, earlier.pause) // Some of the input has waited out both.
@@ -118,6 +118,11 @@ func (p *pipeline) waitedOut(pause time.Duration) {
 		arrived = untilBreak
 	}
 	p.wait.Store(&wait{pause, arrived})
+	p.mu.Lock()
+	if p.current != nil {
+		p.setLate(true)
+	}
+	p.mu.Unlock()
 	if p.tcp.PeerClosed() {
 		go p.stopSending(behindPause)
 	}

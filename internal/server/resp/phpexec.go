@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bufio"
 	"fmt"
 	"strings"
 )
@@ -35,11 +36,27 @@ func repeatedForPhpredis(text string) string {
 	return line
 }
 
+func (c *conn) mayOweQueued(cmd *command) bool {
+	return c.transaction != nil && c.ruledOut&execOfPhpredis == 0 && string(cmd.text) == queuedReply
+}
+
+// lookForExec reads what has come behind a queued command that ends with the buffer. It does not wait.
+func (c *conn) lookForExec(in *bufio.Reader, cmd *command) {
+	if in.Buffered() > 0 || !c.mayOweQueued(cmd) {
+		return
+	}
+	if _, unread := c.pipe.input(); unread > 0 || c.socket != c.raw {
+		c.glancing = unread == 0
+		in.Peek(1) // An error comes again with the next read.
+		c.glancing = false
+	}
+}
+
 // holdLastQueued leaves a transaction's last QUEUED to its EXEC, if that has begun to come along.
 func (c *conn) holdLastQueued(p *parser, cmd *command) {
 	const exec = "*1\r\n$4\r\nEXEC\r\n"
 	cmd.owesQueued, c.owesQueued = c.owesQueued, false
-	if c.transaction == nil || c.ruledOut&execOfPhpredis != 0 || !c.capitals || string(cmd.text) != queuedReply {
+	if !c.mayOweQueued(cmd) {
 		return
 	}
 	if behind, _ := p.in.Peek(min(p.in.Buffered(), len(exec))); len(behind) > 0 && strings.HasPrefix(exec, string(behind)) {
@@ -47,11 +64,10 @@ func (c *conn) holdLastQueued(p *parser, cmd *command) {
 	}
 }
 
-// appendOwedQueued appends the reply that was left to the next command. Before UNKNOWN it has the start of an array where phpredis
+// appendOwedQueued appends the reply that was left to the next command. Before an error that may pass it has the start of an array where phpredis
 // cuts a line. That takes the error for the one item, throws it, and stays in step. Others see one long status, or else an I/O error.
-// TRYAGAIN stays an empty array: thrown, it would hide what the rest of the pipeline has done.
 func appendOwedQueued(b []byte, next *command) []byte {
-	if next.verb == verbs["exec"] && next.undecided() {
+	if next.verb == verbs["exec"] && (next.undecided() || next.failed != "" && next.refusedForNow()) {
 		return appendArray(fmt.Appendf(b, "%-*s", phpredisLineBytes, strings.TrimSpace(queuedReply)), 1)
 	}
 	return append(b, queuedReply...)
@@ -78,7 +94,8 @@ func (p *pipeline) answer(c *command) {
 	p.replies.addReply(c)
 }
 
-// repeatUnknown has what is refused behind an EXEC with a padded QUEUED end as UNKNOWN too. Of a pipeline's errors, the library throws the last.
+// repeatUnknown has what is refused behind an EXEC with a padded QUEUED end as UNKNOWN too: of a pipeline's errors, the library throws the last.
+// So it does with the rest of a batch that may have been sent before.
 func (p *pipeline) repeatUnknown(c *command) {
 	if c.why == behindFailure && p.hidesUnknown {
 		c.unknown = true
@@ -86,7 +103,7 @@ func (p *pipeline) repeatUnknown(c *command) {
 			c.atom.packed[i].unknown = true
 		}
 	} else if c.shape != literal {
-		p.hidesUnknown = c.owesQueued && c.undecided()
+		p.hidesUnknown = c.owesQueued && c.undecided() || c.why == sentAgain
 	}
 }
 

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -215,7 +216,7 @@ func TestPhpredisThrowsAtAnUnknownExecOutsideAPipeline(t *testing.T) {
 	wantPhpredisToThrowAtALoneExec(t, router.ErrUnknown, unknown)
 }
 
-// longQueued is the status before the UNKNOWN of an EXEC that came along.
+// longQueued is the status before the UNKNOWN or TRYAGAIN of an EXEC that came along.
 var longQueued = fmt.Sprintf("%-4093s*1", "QUEUED")
 
 // phpredis sends it so within pipeline(), and so do redis-py 4 and redis-rb.
@@ -224,7 +225,7 @@ func TestATransactionThatComesAtOnceKeepsItsConnection(t *testing.T) {
 		c := openFailingAtB(t, err).dial()
 		c.script("WATCH a => OK")
 		c.sendRaw(encode("MULTI") + encode("INCR", "a") + encode("INCR", "b") + encode("EXEC"))
-		c.expect("OK", "QUEUED", map[bool]string{false: "QUEUED", true: longQueued}[err == router.ErrUnknown], want)
+		c.expect("OK", "QUEUED", map[bool]string{false: "QUEUED", true: longQueued}[err != nil], want)
 		c.script("PING => PONG")
 	}
 }
@@ -268,7 +269,7 @@ func TestARefusedScanOfRedisCLIGivesItsReason(t *testing.T) {
 func TestOnlyExecTellsThatATransactionFoundNoMemory(t *testing.T) {
 	c := open(t, func(d *frontend) { d.Quota = withBytes(1) }).dial()
 	c.sendRaw(encode("MULTI") + encode("SET", "a", strings.Repeat("a", 1<<19)) + encode("INCR", "b") + encode("EXEC") + encode("PING"))
-	c.expect("OK", "QUEUED", "QUEUED", "-TRYAGAIN", "PONG")
+	c.expect("OK", "QUEUED", longQueued, "-TRYAGAIN", "PONG")
 	c.script("GET b => nil")
 }
 
@@ -276,30 +277,38 @@ func TestOnlyExecTellsAPipelineThatItsPasswordHasLapsed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, _ := dialLapsed(t)
 		c.sendRaw(encode("MULTI") + encode("INCR", "a") + encode("EXEC"))
-		c.expect("OK", "QUEUED", "-NOPERM")
+		c.expect("OK", longQueued, "-NOPERM")
 	})
 }
 
-// longestLineOfAnUnknownTransaction spells the transaction's one command as given.
-func longestLineOfAnUnknownTransaction(t *testing.T, incr string) (longest int) {
-	bubble.Test(t, func(t *testing.T) {
-		c := open(t, func(d *frontend) {
-			d.fake.before = func(wire.Request, time.Duration) error { return router.ErrUnknown }
-		}).dial()
-		c.sendRaw(encode("MULTI") + encode(incr, "a") + encode("EXEC"))
-		for range 3 {
-			line, err := c.in.ReadString('\n')
-			if err != nil {
-				t.Fatal(err)
+// The first two have the buffer end just before the EXEC.
+func TestNoWayOfSendingATransactionHidesItsErrorFromPhpredis(t *testing.T) {
+	start := encode("MULTI") + encode("INCR", "b")
+	set := encode("SET", "v", strings.Repeat("x", readBufferBytes-len(start+encode("SET", "v", strings.Repeat("x", 10000)))+10000))
+	for _, test := range []struct {
+		tls      bool
+		commands string
+	}{{false, start + set}, {true, start + set}, {false, start + encode("incr", "a")}} {
+		for want, err := range map[string]error{"-UNKNOWN": router.ErrUnknown, "-TRYAGAIN": router.ErrNotApplied} {
+			d := open(t, func(d *frontend) {
+				d.fake.before = func(wire.Request, time.Duration) error { return err }
+				if test.tls {
+					useTLS(d)
+				}
+			})
+			socket := &batchedConn{Conn: d.dial().Conn}
+			c := newClient(t, socket)
+			if test.tls {
+				c = secure(t, socket)
 			}
-			longest = max(longest, len(line))
+			c.script("PING => PONG")
+			all := new(bytes.Buffer)
+			socket.batch = all
+			c.sendRaw(test.commands)
+			c.sendRaw(encode("EXEC"))
+			socket.batch = nil
+			all.WriteTo(socket)
+			c.expect("OK", "QUEUED", longQueued, want)
 		}
-	})
-	return longest
-}
-
-func TestGoRedis6CanReadTheRepliesToAnUnknownTransaction(t *testing.T) {
-	if longest := longestLineOfAnUnknownTransaction(t, "incr"); longest > 4096 {
-		t.Errorf("a line has %d bytes", longest)
 	}
 }

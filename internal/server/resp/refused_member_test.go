@@ -37,7 +37,7 @@ func TestPhpredis6GetsQueuedForWhatRedisWouldQueue(t *testing.T) {
 func TestAMissingCommandThatFindsNoMemoryGetsQueued(t *testing.T) {
 	c := open(t, func(d *frontend) { d.Quota = withBytes(1) }).dial()
 	c.sendRaw(encode("MULTI") + encode("PFADD", "h", "f", strings.Repeat("v", 1<<19), "g", "w") + encode("EXEC"))
-	c.expect("OK", "QUEUED", "-TRYAGAIN")
+	c.expect("OK", longQueued, "-TRYAGAIN")
 }
 
 func TestAPipelineThatComesByteByByteGetsQueuedToo(t *testing.T) {

@@ -126,6 +126,7 @@ type server struct {
 	blocked  *blocked
 	hub      *hub
 	busy     busyKeys
+	late     lateBatches
 
 	// matching holds a token for each costly page of keys that is being matched. Those may have a quarter of the cores.
 	matching chan struct{}
@@ -157,7 +158,7 @@ func newServer(cfg Config) *server {
 		unstored: newUnstored(), roster: roster{listings: map[int64]*listing{}},
 		limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour},
 	}
-	s.busy.seed = maphash.MakeSeed()
+	s.busy.seed, s.late.seed, s.late.pipes = maphash.MakeSeed(), maphash.MakeSeed(), map[opening][]*pipeline{}
 	s.blocked, s.hub = &blocked{server: s, pollers: map[string]*poller{}}, newHub(s)
 	return s
 }
