@@ -349,6 +349,7 @@ Written by `go run ./tools/journal`.
 - [A copied directory waits for the operator if another voter's last entry has rotted](bugs/copy-waits-for-a-rotten-entry.md)
 - [A copied directory can wait for a voter that runs 0.1.0](bugs/copy-waits-for-an-old-voter.md)
 - [`KEYS` with a costly pattern keeps other clients out](bugs/costly-patterns.md)
+- [`PUBLISH` and `PUBSUB` count one node](bugs/counts-are-of-one-node.md)
 - [After a salvage on a full disk, deletes free nothing](bugs/cramped-salvage-frees-nothing.md)
 - [Two nodes that dialed each other at once could stay apart for good](bugs/crossed-dials-never-connect.md)
 - [A `SCRIPT FLUSH` that had removed some scripts got `TRYAGAIN`](bugs/cut-flush-says-nothing-applied.md)
@@ -624,6 +625,7 @@ Written by `go run ./tools/journal`.
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
 - [A clock that had gained, and was right again, expired keys early at the next election](bugs/past-gain-comes-back-at-an-election.md)
+- [One client's patterns freeze or close other subscribers](bugs/patterns-freeze-other-subscribers.md)
 - [A pause of the node gave a quick script the error for running too long](bugs/pause-is-charged-to-a-script.md)
 - [A pause of a node made valid passwords fail](bugs/pause-lapses-passwords.md)
 - [A pause of two seconds lost a confirmed Sidekiq job](bugs/pause-loses-a-job.md)
@@ -826,6 +828,8 @@ Written by `go run ./tools/journal`.
 - [A replayed TLS handshake stops a cluster](bugs/strangers-certificates.md)
 - [A node that led nothing lost its pool of credit to stray calls](bugs/stray-calls-empty-the-pool.md)
 - [The locks of a range that has lost its majority stop transactions on other keys](bugs/stuck-locks-stop-other-transactions.md)
+- [Subscribers stay deaf after their node's restart](bugs/subscribers-stay-deaf.md)
+- [Subscriptions hold all of a node's memory for clients](bugs/subscriptions-hold-a-nodes-memory.md)
 - [A leader's clock that began to gain expired keys early until heartbeats showed that](bugs/sudden-gain-expires-keys-early.md)
 - [Another node's start deleted the token that proved a lone node's disk old](bugs/sweep-takes-a-lone-nodes-token.md)
 - [A candidate could get a whole move, and know none of it to have committed](bugs/tail-hides-the-commit.md)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,13 +14,14 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/cursors"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// This file answers what the Redis commands SCAN and DBSIZE must ask of other nodes.
-// Neither needs the planner.
+// This file answers what the Redis commands SCAN, DBSIZE and PUBSUB must ask of other nodes.
+// None needs the planner.
 
 const (
 	// cursorBytes holds about 40,000 cursors of short keys, or 2,000 of the longest.
@@ -101,6 +103,16 @@ func (a *Agent) askForCursor(ctx context.Context, node ranges.NodeID, c cursors.
 	}
 	defer a.keyspace.cursorCalls.Release(1)
 	return rpc.Call(ctx, a.rpc, a.peer(node), callCursor, c, findCursorTimeout)
+}
+
+// AskSubscriptions returns what a node's Config.Subscriptions answers, which may wait for half of the timeout.
+// That is nothing if no node serves at its address.
+func (a *Agent) AskSubscriptions(ctx context.Context, node ranges.NodeID, question []byte, timeout time.Duration) ([]byte, error) {
+	answer, err := rpc.Call(rpc.HeldFor(ctx, timeout/2), a.rpc, a.peer(node), callSubscriptions, question, timeout)
+	if _, said := errors.AsType[*api.Error](err); said || errors.Is(err, syscall.ECONNREFUSED) {
+		return nil, nil
+	}
+	return answer, err
 }
 
 // StretchEnd returns the first key of the range that lies stretchRanges after from, or nil if there is none.

@@ -11,14 +11,13 @@ import (
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/server/messages"
 	"github.com/drover-kv/drover/internal/server/program"
-	"github.com/drover-kv/drover/internal/server/resp"
 )
 
 // programNode implements program.Node.
 type programNode struct{ *storeHost }
 
 func (h *storeHost) newRunner() *program.Runner {
-	r := program.NewRunner(programNode{h}, messages.WithRelays(resp.Interpret), h.budget.total/16)
+	r := program.NewRunner(programNode{h}, messages.WithRelays(h.audience.Interpret), h.budget.total/16)
 	r.DateError = h.dateError
 	return r
 }

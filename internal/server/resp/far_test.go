@@ -49,7 +49,7 @@ func TestALongPassOverPagesInAnotherRangeEndsInTime(t *testing.T) {
 			req := programOf(nil, []queued{call}, []*command{call.verb.buildChecked(nil, call.args)}, senderOf(ReadWrite, false), asOne).Request()
 			req.Deadline = clock.Now().Add(d.budget)
 			node, answer := &farNode{fake: d.fake}, make(chan wire.Response)
-			program.NewRunner(node, Interpret, 64<<20).Run(&req, func(r wire.Response) { answer <- r })
+			program.NewRunner(node, new(Audience).Interpret, 64<<20).Run(&req, func(r wire.Response) { answer <- r })
 			if r := <-answer; string(r.Value) != want || node.reads.Load() > mostReads {
 				t.Errorf("%s => %.40q after %d reads: %s", name, r.Value, node.reads.Load(), r.Detail)
 			}

@@ -38,7 +38,7 @@ func (r *remembering) Submit(req *wire.Request, done func(wire.Response)) {
 func behindALeader(t *testing.T, dies func(wire.Response) bool) *frontend {
 	node := &remembering{fake: newFake()}
 	var leader atomic.Pointer[program.Runner]
-	elect := func() { leader.Store(program.NewRunner(node, Interpret, 256<<20)) }
+	elect := func() { leader.Store(program.NewRunner(node, new(Audience).Interpret, 256<<20)) }
 	elect()
 	return openRouted(t, func(call *transport.Call) {
 		leader.Load().Run(&call.Request, func(resp wire.Response) {

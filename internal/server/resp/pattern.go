@@ -22,42 +22,65 @@ func (p pattern) span() (start, end []byte) {
 	return start, nil
 }
 
+// literals returns the runs of text that a key must have, in order. The first is its prefix, and any may be empty.
+func (p pattern) literals() (runs []string) {
+	var run []byte
+	for len(p) > 0 {
+		if p[0] == '*' || p[0] == '?' || p[0] == '[' {
+			runs, run = append(runs, string(run)), run[:0]
+			p, _ = p.matchByte(0)
+		} else {
+			var b byte
+			b, p = p.cutLiteral()
+			run = append(run, b)
+		}
+	}
+	return append(runs, string(run))
+}
+
 // mostSteps returns about how many bytes of p matches may have to read for a key of that length.
 func (p pattern) mostSteps(keyBytes int) int {
 	_, afterStar, _ := bytes.Cut(p, []byte("*"))
 	return len(p) + len(afterStar)*keyBytes
 }
 
-// matches takes time in proportion to the product of the lengths at worst. After a mismatch it
-// need only let the latest star take one more byte, since that star can take whatever an earlier one could.
 func (p pattern) matches(key []byte) bool {
+	fits, _ := p.match(key)
+	return fits
+}
+
+// match takes time in proportion to the product of the lengths at worst. After a mismatch it
+// need only let the latest star take one more byte, since that star can take whatever an earlier one could.
+func (p pattern) match(key []byte) (fits bool, steps int) {
 	var afterStar pattern
 	starEnd := -1 // Where in key the bytes that the latest star has taken end.
 	for i := 0; i < len(key) || len(p) > 0; {
 		if len(p) > 0 && p[0] == '*' {
-			p = p[1:]
+			p, steps = p[1:], steps+1
 			if len(p) == 0 {
-				return true
+				return true, steps
 			}
 			afterStar, starEnd = p, i
 			continue
 		}
 		if len(p) > 0 && i < len(key) {
-			if rest, ok := p.matchByte(key[i]); ok {
+			rest, ok := p.matchByte(key[i])
+			steps += len(p) - len(rest)
+			if ok {
 				p, i = rest, i+1
 				continue
 			}
 		}
 		if starEnd < 0 || starEnd == len(key) {
-			return false
+			return false, steps
 		}
 		starEnd++
 		p, i = afterStar, starEnd
 	}
-	return true
+	return true, steps
 }
 
-// matchByte compares b with the first element of p, which is not a star.
+// matchByte compares b with the first element of p. It takes a star for a literal one.
 func (p pattern) matchByte(b byte) (rest pattern, ok bool) {
 	switch p[0] {
 	case '?':

@@ -3,14 +3,18 @@ package resp
 import (
 	"bytes"
 	"slices"
+	"strconv"
 
 	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/server/messages"
+	"github.com/drover-kv/drover/internal/server/numeral"
 )
 
 // This file serves only a cluster that has yet to reach version.Posts. There the messages of a script or an EXEC
 // come back with its reply, and its client's node publishes them before it passes that on. They can be lost on the way.
+// A PUBLISH has its reply as a third argument, which counts the subscribers of its client's node.
 
 // withMessages begins a reply that has some. No reply of the protocol's does.
 const withMessages = 1
@@ -49,4 +53,26 @@ func (p *pipeline) sendMessages(c *command, wrapped []byte) (reply []byte) {
 		p.requestEnded(c)
 	}()
 	return r.Rest()
+}
+
+// addReceivers gives a PUBLISH that argument. c may be nil.
+func (c *conn) addReceivers(cmd *command, args [][]byte) {
+	if c == nil || !c.server.joined() || c.server.Cluster.ClusterVersion() >= version.Posts {
+		return
+	}
+	census := &c.server.Audience.census // Until then it has only this node.
+	<-census.open()
+	n, _ := census.receivers(args[0], new(int))
+	cmd.atom.call = queued{verbs["publish"], [][]byte{args[0], args[1], strconv.AppendInt(nil, n, 10)}}
+}
+
+// cutReceivers is the inverse of that.
+func (in *interpreter) cutReceivers(name string, args [][]byte) [][]byte {
+	in.receivers = nil
+	if name != "publish" || in.inScript || len(args) != 3 {
+		return args
+	}
+	n, _ := numeral.ParseInt(args[2])
+	in.receivers = &n
+	return args[:2]
 }

@@ -176,7 +176,7 @@ func evalWith(access Access) routine {
 			return nil, err
 		}
 		n, _ := numeral.ParseInt(args[1])
-		within := &interpreter{keys: in.keys, meter: in.meter, outbox: in.outbox, access: min(access, in.access), inScript: true}
+		within := &interpreter{keys: in.keys, meter: in.meter, census: in.census, outbox: in.outbox, access: min(access, in.access), inScript: true}
 		if s.ReadOnly {
 			within.access = min(within.access, ReadOnly)
 		}

@@ -83,10 +83,11 @@ type Grant struct {
 	Recheck func() Access
 }
 
-// Config says how to serve. Only Backend and Cluster are required.
+// Config says how to serve. Only Backend and Cluster are required, and Audience if clients may subscribe.
 type Config struct {
 	Backend      Backend
 	Cluster      Cluster
+	Audience     *Audience
 	ReplyBatcher *ReplyBatcher // Saves wake-ups, if it brackets the answers of Backend.
 	TLS          *tls.Config   // If set, every connection must use it.
 	Auth         Authenticator // If nil, everyone may read and write.

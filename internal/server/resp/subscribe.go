@@ -1,21 +1,27 @@
 package resp
 
 import (
-	"maps"
+	"cmp"
 	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/server/messages"
 )
 
 const (
-	// subscriptionBytes is about what the node keeps for one, besides its name. A connection may have maxSubscribedBytes of them.
-	subscriptionBytes, maxSubscribedBytes = 384, 8 << 20
+	// maxSubscribedBytes bounds the subscriptionBytes of a connection.
+	maxSubscribedBytes = 20 << 20
 
 	errNotSubscribing = "ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
 )
+
+// subscriptionBytes returns about what the node keeps for one whose name has some length.
+func subscriptionBytes(kind, length int) int { return 640 + length + kind*(256+length) }
 
 // subscribing has the commands that change what a connection listens to.
 var subscribing = []string{"subscribe", "psubscribe", "unsubscribe", "punsubscribe"}
@@ -23,19 +29,26 @@ var subscribing = []string{"subscribe", "psubscribe", "unsubscribe", "punsubscri
 // whileListening has all that a connection may send while it listensOnly.
 var whileListening = append([]string{"ping", "quit"}, subscribing...)
 
-// A subscriber is a connection that has subscriptions, or is about to. Its reader changes the names, under the hub's lock.
+// A subscriber is a connection that has subscriptions, or is about to.
 type subscriber struct {
 	pipe    *pipeline
 	raw     net.Conn
+	party   admission.Party
 	resp3   atomic.Bool
 	recheck atomic.Pointer[func() Access] // Of its password, if it has one.
 	holder  atomic.Pointer[holder]
 
-	names [2]map[string]struct{}
-	bytes int // Reserved for those.
+	// The hub's lock guards these.
+	topics [2]map[*topic]struct{}
+	bytes  int    // Reserved for those.
+	heard  uint64 // The hub's count of messages, as of the latest that it got.
+
+	// While its subscriptions change, what it is sent is withheld. The pipeline's lock guards these.
+	changing bool
+	withheld []byte
 }
 
-func (s *subscriber) count() int { return len(s.names[ofChannel]) + len(s.names[ofPattern]) }
+func (s *subscriber) count() int { return len(s.topics[ofChannel]) + len(s.topics[ofPattern]) }
 
 func (s *subscriber) hasLapsed() bool {
 	recheck := s.recheck.Load()
@@ -46,30 +59,51 @@ func (s *subscriber) hasLapsed() bool {
 	return access == NoAccess || access == Limited && !s.holder.Load().limited
 }
 
-// close ends a connection that would otherwise miss a message unknowingly.
+// close ends a connection that would otherwise miss something unknowingly.
 func (s *subscriber) close() {
 	s.pipe.close()
 	s.raw.Close()
 }
 
-// send writes an array or a push, of which body lacks the first byte.
-func (s *subscriber) send(body []byte) {
-	kind, p := "*", s.pipe
+// send writes an array or a push, of which head lacks the first byte. It returns false if there is no room for that.
+func (s *subscriber) send(head, tail []byte) bool {
+	kind, p := []byte("*"), s.pipe
 	if s.resp3.Load() {
-		kind = ">"
+		kind = []byte(">")
 	}
 	p.mu.Lock()
-	sends := p.open() && !p.hungUp
-	fits := sends && p.held+len(body) < maxPipelineBytes && p.hold(len(kind)+len(body), true)
-	if fits {
-		p.replies.addReply(&command{text: []byte(kind)})
-		p.replies.add(body)
+	defer p.mu.Unlock()
+	bytes := len(kind) + len(head) + len(tail)
+	switch {
+	case !p.open() || p.hungUp:
+	case p.replies.len()+len(s.withheld)+bytes >= maxPipelineBytes || !p.hold(bytes, true):
+		return false
+	case s.changing:
+		s.withheld = append(append(append(s.withheld, kind...), head...), tail...)
+	default:
+		p.replies.addReply(&command{text: kind})
+		p.replies.add(head)
+		p.replies.add(tail)
 		p.announce()
 	}
+	return true
+}
+
+// change has its client hear nothing until every node that counts subscribers has heard of what f does.
+func (s *subscriber) change(f func()) {
+	p := s.pipe
+	p.mu.Lock()
+	s.changing = true
 	p.mu.Unlock()
-	if sends && !fits {
-		s.close()
+	f()
+	p.server.Audience.own.awaitHearing()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(s.withheld) > 0 {
+		p.replies.addReply(&command{text: s.withheld})
+		p.announce()
 	}
+	s.changing, s.withheld = false, nil
 }
 
 // confirm sends the reply for one name, which is nil if there was none to give up.
@@ -80,7 +114,9 @@ func (s *subscriber) confirm(verb string, name *string) {
 	} else {
 		b = appendBulk(b, *name)
 	}
-	s.send(appendInt(b, int64(s.count())))
+	if !s.send(appendInt(b, int64(s.count())), nil) {
+		s.close()
+	}
 }
 
 // updateSubscriber follows a change of the connection's protocol or password.
@@ -105,49 +141,56 @@ func changingSubscriptions(verb string) func(*conn, [][]byte) *command {
 		kind = ofPattern
 	}
 	return func(c *conn, names [][]byte) *command {
-		if refused := c.gated(verb, nil); refused != nil {
-			return refused
-		} else if !c.server.joined() {
-			return refusing(errNoCluster)
-		}
-		bytes := 0
-		for _, name := range names {
-			if adds && len(name) > maxChannelBytes {
-				return refusing(errLongChannel)
-			}
-			bytes += subscriptionBytes + len(name)
+		if adds && slices.ContainsFunc(names, func(name []byte) bool { return len(name) > maxChannelBytes }) {
+			return refusing(errLongChannel)
 		}
 		if c.subscriber == nil {
-			c.subscriber = &subscriber{pipe: c.pipe, raw: c.raw, names: [2]map[string]struct{}{{}, {}}}
+			c.subscriber = &subscriber{pipe: c.pipe, raw: c.raw, party: c.pipe.party(), topics: [2]map[*topic]struct{}{{}, {}}}
 			c.updateSubscriber()
 		}
 		defer c.tidySubscriber()
 		c.pipe.pause()
-		err := c.server.hub.catchUp(c.subscriber)
-		c.pipe.resume()
-		switch {
-		case !adds:
-			c.server.hub.remove(c.subscriber, kind, verb, names)
-		case err != nil:
-			return refusing(tryAgain + " " + router.Reason(err))
-		case c.subscriber.bytes+bytes > maxSubscribedBytes:
-			return refusing("ERR a connection may have about 20000 subscriptions")
-		case !c.pipe.reserve(bytes, true):
-			return refusing(string(errNoMemory))
-		default:
-			c.subscriber.bytes += bytes
-			c.server.hub.add(c.subscriber, kind, verb, names)
+		defer c.pipe.resume()
+		s, h, refused := c.subscriber, c.server.hub, ""
+		if follows := c.awaitLog(adds); c.gated(verb, nil) != nil {
+			return c.gated(verb, nil)
+		} else if !adds {
+			s.change(func() { h.remove(s, kind, verb, names) })
+		} else if follows {
+			s.change(func() { refused = h.add(s, kind, verb, names) })
+		} else {
+			c.quitting = true
+		}
+		if refused != "" {
+			return refusing(refused)
 		}
 		return replying(nil)
 	}
 }
 
+// awaitLog reports whether the node follows the log, and has delivered what that has. Libraries repeat SUBSCRIBE on a new connection, and never
+// after an error, so it would leave them deaf. One that must follow therefore waits, for as long as a subscriber would stay open, and is then closed.
+func (c *conn) awaitLog(must bool) bool {
+	for began := time.Now(); !c.server.joined() || c.server.hub.catchUp(c.subscriber) != nil; time.Sleep(roomRecheck) {
+		c.pipe.mu.Lock()
+		closing := c.pipe.closing()
+		c.pipe.mu.Unlock()
+		if !must || closing || c.leaving() || time.Since(began) > maxUnread {
+			return false
+		}
+	}
+	return true
+}
+
 // tidySubscriber makes an ordinary connection of one that has no subscriptions.
 func (c *conn) tidySubscriber() {
-	s := c.subscriber
-	c.listing.channels.Store(int64(len(s.names[ofChannel])))
-	c.listing.patterns.Store(int64(len(s.names[ofPattern])))
-	if s.count() == 0 {
+	s, h := c.subscriber, c.server.hub
+	h.mu.Lock()
+	channels, patterns := len(s.topics[ofChannel]), len(s.topics[ofPattern])
+	h.mu.Unlock()
+	c.listing.channels.Store(int64(channels))
+	c.listing.patterns.Store(int64(patterns))
+	if channels+patterns == 0 {
 		c.endSubscriptions()
 	}
 }
@@ -159,101 +202,53 @@ func (c *conn) endSubscriptions() {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for kind, names := range s.names {
-		for name := range names {
-			h.drop(s, kind, name)
-		}
-	}
+	h.dropAll(s)
 	delete(h.subscribers, s)
 	c.subscriber = nil
 }
 
-func (s *subscriber) release(name string) {
-	s.bytes -= subscriptionBytes + len(name)
-	s.pipe.release(subscriptionBytes + len(name))
-}
-
-// add takes names whose memory has been reserved.
-func (h *hub) add(s *subscriber, kind int, verb string, names [][]byte) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, arg := range names {
-		name := string(arg)
-		if _, has := s.names[kind][name]; has {
-			s.release(name)
-		} else if h.names[kind][name] == nil {
-			h.names[kind][name] = map[*subscriber]struct{}{}
-		}
-		h.names[kind][name][s], s.names[kind][name] = struct{}{}, struct{}{}
-		s.confirm(verb, &name)
-	}
-}
-
-// remove gives up all names of the kind if it is given none.
-func (h *hub) remove(s *subscriber, kind int, verb string, args [][]byte) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	var names []string
-	for _, arg := range args {
-		names = append(names, string(arg))
-	}
-	if len(args) == 0 {
-		names = slices.Sorted(maps.Keys(s.names[kind]))
-	}
-	for _, name := range names {
-		h.drop(s, kind, name)
-		s.confirm(verb, &name)
-	}
-	if len(names) == 0 {
-		s.confirm(verb, nil)
-	}
-}
-
-func (h *hub) drop(s *subscriber, kind int, name string) {
-	if _, has := s.names[kind][name]; !has {
-		return
-	}
-	s.release(name)
-	delete(s.names[kind], name)
-	delete(h.names[kind][name], s)
-	if len(h.names[kind][name]) == 0 {
-		delete(h.names[kind], name)
-	}
-}
-
-// pubsub tells of this node's subscribers.
-func (c *conn) pubsub(args [][]byte) *command {
-	h := c.server.hub
-	h.mu.RLock()
-	defer h.mu.RUnlock()
+// pubsub tells of the subscribers of all nodes.
+func (c *conn) pubsub(args [][]byte) (cmd *command) {
+	var look func(*topics)
 	switch {
 	case is(args[0], "NUMPAT") && len(args) == 1:
-		return replying(appendInt(nil, int64(len(h.names[ofPattern]))))
+		look = func(all *topics) { cmd = replying(appendInt(nil, int64(len(all.byName[ofPattern])))) }
 	case is(args[0], "NUMSUB"):
-		b := appendArray(nil, 2*len(args[1:]))
-		for _, channel := range args[1:] {
-			b = appendInt(appendBulk(b, channel), int64(len(h.names[ofChannel][string(channel)])))
+		look = func(all *topics) {
+			b := appendArray(nil, 2*len(args[1:]))
+			for _, channel := range args[1:] {
+				b = appendInt(appendBulk(b, channel), int64(cmp.Or(all.byName[ofChannel][string(channel)], new(topic)).count))
+			}
+			cmd = replying(b)
 		}
-		return replying(b)
 	case is(args[0], "CHANNELS") && len(args) == 1:
-		return c.listChannels(pattern("*"))
+		look = func(all *topics) { cmd = c.listChannels(all, pattern("*")) }
 	case is(args[0], "CHANNELS") && len(args) == 2 && len(args[1]) > maxChannelBytes:
 		return refusing(errLongChannel)
 	case is(args[0], "CHANNELS") && len(args) == 2:
-		return c.listChannels(args[1])
+		look = func(all *topics) { cmd = c.listChannels(all, args[1]) }
+	default:
+		return refusing("ERR unknown subcommand: PUBSUB takes CHANNELS, NUMSUB and NUMPAT")
 	}
-	return refusing("ERR unknown subcommand: PUBSUB takes CHANNELS, NUMSUB and NUMPAT")
+	c.pipe.pause()
+	defer c.pipe.resume()
+	if _, err := c.server.get(messages.EndKey); err != nil { // A node that is cut off would take all others for gone.
+		return refusing(tryAgain + " " + router.Reason(err))
+	} else if err := c.server.Audience.census.view(c.server.budget/2, look); err != nil {
+		return refusing(tryAgain + " " + err.Error())
+	}
+	return cmd
 }
 
-// listChannels needs the hub's lock.
-func (c *conn) listChannels(match pattern) *command {
+func (c *conn) listChannels(all *topics, match pattern) *command {
 	var channels []string
 	bytes, steps := 0, 0
-	for channel := range c.server.hub.names[ofChannel] {
-		steps += match.mostSteps(len(channel))
-		if steps > maxMatchSteps/16 {
+	for channel := range all.byName[ofChannel] {
+		fits, took := match.match([]byte(channel))
+		steps += took
+		if steps > maxSteps {
 			return refusing("ERR the pattern is too costly for so many channels")
-		} else if match.matches([]byte(channel)) {
+		} else if fits {
 			channels, bytes = append(channels, channel), bytes+len(channel)+argOverhead
 		}
 	}

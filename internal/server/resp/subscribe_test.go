@@ -116,11 +116,11 @@ func TestMessagesReachAnotherNodeInOrder(t *testing.T) {
 		d, other := twoNodes(t)
 		listener, publisher := d.dial(), other.dial()
 		listener.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
-		publisher.script("PUBLISH c 1 => 0\nPUBLISH c 2 => 0\nPUBLISH c 3 => 0\nKEYS * => []\nDBSIZE => 0\nDELRANGE a z => 0")
+		publisher.script("PUBLISH c 1 => 1\nPUBLISH c 2 => 1\nPUBLISH c 3 => 1\nKEYS * => []\nDBSIZE => 0\nDELRANGE a z => 0")
 		listener.expect("['message' 'c' '1']", "['message' 'c' '2']", "['message' 'c' '3']")
 
 		d.fake.expireMessages()
-		publisher.script("PUBLISH c 4 => 0")
+		publisher.script("PUBLISH c 4 => 1")
 		listener.expect("['message' 'c' '4']")
 	})
 }
@@ -145,7 +145,7 @@ func TestANodeThatMissesAMessageClosesItsSubscribers(t *testing.T) {
 			listener.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
 			down.Store(true)
 			time.Sleep(moment)
-			d.dial().script("PUBLISH c m => 1\nSUBSCRIBE c => -TRYAGAIN")
+			d.dial().script("PUBLISH c m => 1")
 			if outage.expires {
 				d.fake.expireMessages()
 			}
@@ -156,17 +156,35 @@ func TestANodeThatMissesAMessageClosesItsSubscribers(t *testing.T) {
 	}
 }
 
+// Libraries repeat SUBSCRIBE on a new connection, and never after an error.
+func TestASubscriberThatCannotBeServedWaitsAndIsThenClosed(t *testing.T) {
+	for outage, want := range map[time.Duration]string{maxUnread / 2: "['subscribe' 'c' 1]", 2 * maxUnread: "closed"} {
+		bubble.Test(t, func(t *testing.T) {
+			until := time.Now().Add(outage)
+			d := open(t, func(d *frontend) {
+				d.fake.before = func(wire.Request, time.Duration) error {
+					if time.Now().Before(until) {
+						return router.ErrNotApplied
+					}
+					return nil
+				}
+			})
+			d.dial().script("SUBSCRIBE c => " + want)
+		})
+	}
+}
+
 func TestASlowSubscriberIsClosedAndHoldsUpNoOther(t *testing.T) {
 	d := open(t, nil)
 	slow, quick, publisher, message := d.dial(), d.dial(), d.dial(), strings.Repeat("m", maxMessageBytes)
 	slow.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
 	quick.script("SUBSCRIBE c => ['subscribe' 'c' 1]")
-	for sent := 0; d.hub.receiversOf([]byte("c")) > 1; sent++ {
+	for sent, receivers := 0, "2"; receivers == "2"; sent++ {
 		if sent > 200 || d.held() > maxPipelineBytes+8<<20 {
 			t.Fatalf("after %d messages the node holds %d bytes", sent, d.held())
 		}
 		publisher.sendRaw(encode("PUBLISH", "c", message))
-		publisher.reply()
+		receivers = publisher.reply()
 		quick.expect("['message' 'c' '" + message + "']")
 	}
 	if _, err := io.Copy(io.Discard, slow.in); err != nil && strings.Contains(err.Error(), "timeout") {
@@ -202,7 +220,7 @@ func TestAScriptOrATransactionPublishesOnlyIfItCommitsAndNeedsNoLog(t *testing.T
 			PUBLISH c 2 => 1
 			EVAL "redis.call('publish','c',3)" 0 => nil
 			EVAL "redis.call('publish','c',4)" 1 k => nil
-			EVAL "return(redis.call('publish','c',5))" 1 k => 0`)
+			EVAL "return(redis.call('publish','c',5))" 1 k => 1`)
 		for i := range 5 {
 			listener.expect(fmt.Sprintf("['message' 'c' '%d']", i+1))
 		}

@@ -66,6 +66,38 @@ func TestMessagesOutlastTheFirstRangesOutageAndTheirOwnLeader(t *testing.T) {
 	sub.hears("k2", "k3")
 }
 
+func TestPublishAndPubsubCountTheSubscribersOfAllNodes(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Dir: localtest.MemoryDir(t)})
+	c.run("split", "k")
+	counts := func(want string, nodes []*localcluster.Node) {
+		for _, n := range nodes {
+			db := c.port(n)
+			db.says("[news "+want+"]", "pubsub", "numsub", "news")
+			db.says(want, "publish", "news", "m")
+			db.says(want, "eval", "return redis.call('publish', 'news', 'm')", 1, "k")
+		}
+	}
+	soon := func(want int64, nodes []*localcluster.Node) {
+		for _, n := range nodes {
+			eventually(t, func() error {
+				if got, err := c.port(n).PubSubNumSub(testContext(t), "news").Result(); err != nil || got["news"] != want {
+					return fmt.Errorf("%v counts %v: %v", n, got, err)
+				}
+				return nil
+			})
+		}
+	}
+	for i, n := range c.Nodes() {
+		c.port(n).subscribe("news")
+		soon(int64(i+1), c.Nodes()) // A crowded machine can make a node late.
+		counts(fmt.Sprint(i+1), c.Nodes())
+	}
+	c.Node(0).Kill()
+	soon(2, c.Nodes()[1:])
+	counts("2", c.Nodes()[1:])
+}
+
 func TestSubscribersHearAllThroughoutAnUpgrade(t *testing.T) {
 	needsCores(t, 2)
 	u := startUpgradeFrom(t, localtest.OldBinary(t), localcluster.Options{Dir: localtest.MemoryDir(t)})
