@@ -35,11 +35,18 @@ type chores struct {
 	folds, carries int64
 }
 
-func (s *Store) excessBytes(h *shelf) int64 {
+// excess returns by how much h's later writes are more than a shelf should have, in all and in their keys alone.
+func (s *Store) excess(h *shelf) (bytes, listBytes int64) {
 	if h.unfoldable {
-		return 0
+		return 0, 0
 	}
-	return max(h.contents.later().bytes()-2*s.opts.ShelfBytes, 0)
+	later := h.contents.later()
+	return max(later.bytes()-2*s.opts.ShelfBytes, 0), max(later.listBytes-s.opts.shelfListBytes(), 0)
+}
+
+func (s *Store) overgrown(h *shelf) bool {
+	bytes, listBytes := s.excess(h)
+	return bytes+listBytes > 0
 }
 
 // hollow reports whether so much of h may be deleted that it should be folded for that alone.
@@ -56,7 +63,7 @@ func (s *Store) noteChores(h *shelf) {
 	switch c := &s.chores; {
 	case h.unfoldable:
 		c.unfoldable.Set(h.span.Start, h)
-	case h.wanted || s.excessBytes(h) > 0 || s.hollow(h) || c.mood != Patient && h.contents.base != nil && h.contents.base.file.sparse:
+	case h.wanted || s.overgrown(h) || s.hollow(h) || c.mood != Patient && h.contents.base != nil && h.contents.base.file.sparse:
 		c.due.Set(h.span.Start, h)
 	case h.contents.base != nil && h.contents.base.frozen():
 		c.frozen.Set(h.span.Start, h)

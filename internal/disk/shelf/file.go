@@ -78,6 +78,7 @@ type directory struct {
 	buffers    sync.Pool // Of writers of bases.
 	closed     atomic.Bool
 	created    atomic.Bool // A name may not be durable yet.
+	syncsWhole atomic.Bool // SyncTo has waited for a whole sync, as it does everywhere but on ext4. The writing lock is not to be held for that.
 
 	reads, readBytes, writtenBytes atomic.Int64
 
@@ -170,9 +171,15 @@ func (f *file) writeBack() error {
 		return nil
 	}
 	f.started = end
-	if _, err := f.out.SyncTo(end); err != nil {
+	if f.dir.syncsWhole.Load() {
+		startWriting(f.out, end)
+		return nil
+	}
+	whole, err := f.out.SyncTo(end)
+	if err != nil {
 		return fmt.Errorf("write back %s: %w", f.path(), err)
 	}
+	f.dir.syncsWhole.Store(whole)
 	return nil
 }
 

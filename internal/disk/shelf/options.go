@@ -72,6 +72,10 @@ func (o *Options) bufferBytes() int64   { return o.MemoryBytes / 8 }
 func (o *Options) unsavedBytes() int64  { return o.MemoryBytes / 16 }
 func (o *Options) windowBytes() int64   { return min(o.MemoryBytes/16, o.ShelfBytes/2) }
 
+// shelfListBytes is how much the keys of one shelf's later writes may take before it is due. Whoever saves, loads or
+// folds them has several copies, which no pool counts. The floor bounds the wear of a store with next to no memory.
+func (o *Options) shelfListBytes() int64 { return max(o.MemoryBytes/16, o.ShelfBytes/8, 1) }
+
 // smallBaseBytes is the size under which bases share a file.
 func (o *Options) smallBaseBytes() int64 { return o.ShelfBytes / 32 }
 

@@ -29,12 +29,20 @@ const (
 	retryPeriod  = time.Minute
 )
 
+// pressure is that of Stats, and that of the files which wait to go.
+func (s *Store) pressure() float64 {
+	stats := s.stats.Load()
+	dead := max(stats.RetiredBytes+s.dir.doomedBytes.Load()-stats.trayRoom/2, 0)
+	return stats.Pressure + float64(dead)/float64(stats.trayRoom)
+}
+
+// Braking returns how far folds and deletions are behind. Above 1, Delay slows writers. It never waits.
+func (s *Store) Braking() float64 { return s.pressure() / brakingFrom }
+
 // Delay returns how long to wait after writing so many bytes. It is zero while folds and deletions keep up,
 // and grows smoothly when they do not, so a bulk load settles at their speed. It never stops writers.
 func (s *Store) Delay(bytes int64) time.Duration {
-	stats := s.stats.Load()
-	dead := max(stats.RetiredBytes+s.dir.doomedBytes.Load()-stats.trayRoom/2, 0)
-	pressure := stats.Pressure + float64(dead)/float64(stats.trayRoom)
+	pressure := s.pressure()
 	if pressure <= brakingFrom {
 		return 0
 	}

@@ -84,8 +84,8 @@ func (s *Store) currentStats() *Stats {
 	// However short memory is, trays get a sixteenth of their room. Beyond that, loading lists again is the lesser cost.
 	memory := min(float64(sums.listBytes-sums.stuckListBytes)/float64(stats.listRoom), 16*room)
 	stats.trayPressure = max(room, memory)
-	if sums.excessBytes > 0 {
-		stats.growthPressure = 1 + float64(sums.excessBytes)/float64(8*o.ShelfBytes)
+	if sums.excessBytes+sums.excessListBytes > 0 {
+		stats.growthPressure = 1 + max(float64(sums.excessBytes)/float64(8*o.ShelfBytes), float64(sums.excessListBytes)/float64(o.shelfListBytes()))
 	}
 	stats.Pressure = max(stats.trayPressure, stats.growthPressure)
 	stats.ShortOfMemory = memory > max(room, clearingFrom*3/4) || sums.indexBytes+sums.listBytes > o.residentBytes()

@@ -83,7 +83,7 @@ func (h *shelf) empty() bool {
 type sums struct {
 	baseBytes, frozenBytes, indexBytes int64
 	laterBytes, listBytes, runBytes    int64
-	excessBytes                        int64 // By which shelves that can be folded are overgrown.
+	excessBytes, excessListBytes       int64 // By which shelves that can be folded are overgrown.
 	stuckListBytes                     int64 // Of the shelves that cannot.
 
 	// These are not enter's.
@@ -224,7 +224,9 @@ func (s *Store) count(h *shelf, sign int64) {
 	}
 	sums.laterBytes += sign * later.bytes()
 	sums.listBytes += sign * later.listBytes
-	sums.excessBytes += sign * s.excessBytes(h)
+	excess, listExcess := s.excess(h)
+	sums.excessBytes += sign * excess
+	sums.excessListBytes += sign * listExcess
 	for _, r := range c.runs {
 		sums.runBytes += sign * r.listBytes
 	}

@@ -142,7 +142,7 @@ func TestEachSignOfTroubleLeadsToTheFloor(t *testing.T) {
 	for w, limit := range map[Window]Limit{
 		{Delays: Delays{Sync: time.Second}}:             Disk,
 		{Delays: Delays{Transit: time.Second}}:          Network,
-		{Health: engine.Health{Sublevels: 48}}:          Storage,
+		{Health: engine.Health{Pressure: 4}}:            Storage,
 		{Health: engine.Health{DebtBytes: 16 << 30}}:    Storage,
 		{Health: engine.Health{BacklogBytes: 64 << 20}}: Storage,
 		{Health: engine.Health{Stalled: true}}:          Storage,
