@@ -160,6 +160,7 @@ func (s *shelves) options() shelf.Options {
 		Dir: db.dir, MemoryBytes: max((o.MemoryBytes+o.RowCacheBytes)/2, 4<<20), OpenFiles: o.openFileBudget() / 2, ShelfBytes: min(32<<20, max(o.MemoryBytes/2, 1<<20)),
 		BusyTrayBytes: 8 * o.MemtableBytes(), // As much as Pebble keeps in level 0.
 		Frozen:        frozenData{db}, Remove: s.remove, OnTrouble: s.troubled, TroublePause: 10 * retryPause, OnCheckpointWanted: s.checkpointDue.Raise,
+		SurveyGap: roomCheckGap,
 	}
 	if reserve := o.Room().Reserve; reserve > 0 {
 		options.ShelfBytes = min(options.ShelfBytes, max(reserve/8, 1<<20)) // A fold must fit in a part of it.
@@ -302,7 +303,7 @@ func (s *shelves) addTo(m *Metrics) {
 	stats, staged := s.noteSize(), s.stagedBytes.Load()
 	m.Layout, m.Shelves = OnShelves, stats
 	m.DiskBytes += stats.FileBytes + stats.RetiredBytes + stats.DoomedBytes
-	m.DeadBytes += stats.FileBytes - (stats.BaseBytes - stats.FrozenBytes + stats.LaterBytes) + stats.RetiredBytes + stats.DoomedBytes
+	m.DeadBytes += stats.FileBytes - (stats.BaseBytes - stats.FrozenBytes + stats.LaterBytes) + stats.ShrunkBytes + stats.RetiredBytes + stats.DoomedBytes
 	m.DeadBytes = max(m.DeadBytes, 0)
 	m.FlushedBytes += stats.SpilledBytes
 	m.IngestedBytes += staged

@@ -49,14 +49,22 @@ func (s *Store) overgrown(h *shelf) bool {
 	return bytes+listBytes > 0
 }
 
-// hollow reports whether so much of h may be deleted that it should be folded for that alone.
+// hollow reports whether so much of h may be deleted, or replaced by less, that it should be folded for that alone.
 func (s *Store) hollow(h *shelf) bool {
 	base, later := h.contents.baseSize, h.contents.later()
-	freed := h.contents.deletedBytes()
-	if s.chores.mood == Thrifty && freed > base.Bytes/thriftyShare {
+	freed, share := h.contents.deletedBytes(), int64(usualShare)
+	switch s.chores.mood {
+	case Thrifty:
+		if h.freedBytes() > base.Bytes/thriftyShare {
+			return true
+		}
+	case Quiet:
+		share = quietShare
+	}
+	if h.shrinkage > max(base.Bytes/share, s.opts.smallBaseBytes()) {
 		return true
 	}
-	return 4*later.deletes > base.Pairs+later.keys-later.deletes && (later.deletes >= slowDeletes || freed >= s.opts.smallBaseBytes())
+	return usualShare*later.deletes > base.Pairs+later.keys-later.deletes && (later.deletes >= slowDeletes || freed >= s.opts.smallBaseBytes())
 }
 
 func (s *Store) noteChores(h *shelf) {

@@ -37,6 +37,7 @@
 //	read.go, scan.go, weigh.go     gets, views, scans and sizes
 //	reshape.go, stage.go           drops, bases from a stream, and frozen data as a base
 //	chores.go, trim.go, room.go    what to fold
+//	survey.go                      what a fold would free
 //	fold.go, pace.go               how, and how fast
 //	checkpoint.go, description.go  durability, and the start
 //	keptstages.go                  durability for stages alone

@@ -37,6 +37,8 @@ type Options struct {
 	OnTrouble func(error)
 	// TroublePause is how long Run then waits.
 	TroublePause time.Duration
+	// SurveyGap is how long Run waits between two rounds of looking for what later writes have freed.
+	SurveyGap time.Duration
 	// OnCheckpointWanted is called after each change for as long as Stats wants one.
 	OnCheckpointWanted func()
 }
@@ -48,6 +50,7 @@ func (o Options) withDefaults() Options {
 	o.ShelfBytes = cmp.Or(o.ShelfBytes, 32<<20)
 	o.SpillBytes = cmp.Or(o.SpillBytes, 64<<10)
 	o.TroublePause = cmp.Or(o.TroublePause, troublePause)
+	o.SurveyGap = cmp.Or(o.SurveyGap, surveyGap)
 	o.Columns = cmp.Or(o.Columns, 16)
 	o.TrayShare = cmp.Or(o.TrayShare, 0.45)
 	if o.Remove == nil {

@@ -26,6 +26,7 @@ const (
 	leastWriteRate  = 256 << 10
 
 	troublePause = time.Second
+	surveyGap    = 5 * time.Second
 	retryPeriod  = time.Minute
 )
 
@@ -99,7 +100,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// Run folds and deletes files until ctx ends. Without it, or Tidy and Sweep, a store that is only read changes nothing on its disk.
+// Run surveys, folds and deletes files until ctx ends. Without it, or Tidy and Sweep, a store that is only read changes nothing on its disk.
 func (s *Store) Run(ctx context.Context) {
 	// The burst makes up for sleeps that last too long.
 	p := pacer{s: s, limiter: rate.NewLimiter(leastFoldRate, 4*extentBytes), at: time.Now(), spilled: s.Stats().SpilledBytes}
@@ -109,6 +110,7 @@ func (s *Store) Run(ctx context.Context) {
 	workers.Go(func() {
 		s.work(ctx, s.dir.sweepWanted, func() (bool, error) { return false, s.dir.sweep(func() bool { return ctx.Err() != nil }) })
 	})
+	workers.Go(func() { s.surveyFor(ctx) })
 	for sleep(ctx, retryPeriod) {
 		_ = s.Retry() // It fails only once the store has, which the first worker reports.
 	}

@@ -4,6 +4,8 @@ package shelf
 // kept within the room that is left, and on a full one the folds come first that free most.
 
 const (
+	// usualShare is the part of a shelf that may be deleted or have shrunk, and quietShare the part that may stay so for good.
+	usualShare, quietShare = 4, 16
 	// thriftyShare is the part of a shelf that may be deleted, and of the bases that may be in trays, while the store is thrifty.
 	thriftyShare = 32
 	// thriftyFoldRate is the least at which folds then work. See leastFoldRate.
@@ -42,16 +44,21 @@ func (s *Store) SetMood(mood Mood) error {
 	})
 }
 
-// deletedBytes returns about how much of c's base its deletes hide.
+// deletedBytes returns how much of c's base its deletes hide, if they are of average pairs. That needs no survey.
 func (c *contents) deletedBytes() int64 {
 	return min(c.later().deletes, c.baseSize.Pairs) * (c.baseSize.Bytes / max(c.baseSize.Pairs, 1))
 }
 
+// freedBytes returns about how much of h's base a fold would leave out.
+func (h *shelf) freedBytes() int64 { return max(h.contents.deletedBytes(), h.shrinkage) }
+
+// gain returns about how much room the bases would gain by a fold of h.
+func (h *shelf) gain() int64 { return h.freedBytes() - h.contents.later().valueBytes }
+
 // nextDue returns the shelf that is due and comes first, or nil.
 func (s *Store) nextDue() (next *shelf) {
-	gain := func(h *shelf) int64 { return h.contents.deletedBytes() - h.contents.later().valueBytes }
 	s.chores.due.Scan(func(_ string, h *shelf) bool {
-		if next == nil || gain(h) > gain(next) {
+		if next == nil || h.gain() > next.gain() {
 			next = h
 		}
 		return s.chores.mood == Thrifty

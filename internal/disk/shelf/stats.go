@@ -7,6 +7,8 @@ type Stats struct {
 	BaseBytes, FrozenBytes int64
 	// FileBytes is the size of the files that shelves use. LaterBytes is what they use of trays, where an overwritten value may still count.
 	FileBytes, LaterBytes int64
+	// ShrunkBytes is the part of BaseBytes that surveys have found to be deleted, or replaced by less.
+	ShrunkBytes int64
 	// StuckBytes is the part of TrayBytes that failed reads keep on the disk.
 	TrayBytes, StuckBytes int64
 	// RetiredBytes are files that wait for a checkpoint, and DoomedBytes files that wait to be deleted.
@@ -66,8 +68,9 @@ func (s *Store) currentStats() *Stats {
 		RetiredBytes: s.checkpoints.retiredBytes, Unfoldable: s.chores.unfoldable.Len(),
 		MemoryBytes: sums.bufferBytes + sums.runBytes, BufferBytes: sums.bufferBytes, IndexBytes: sums.indexBytes, ListBytes: sums.listBytes,
 		LaterBytes: sums.laterBytes, SpilledBytes: sums.spilledBytes, Folds: s.chores.folds, Carries: s.chores.carries,
-		trayRoom: o.trayBytesFor(sums.baseBytes),
-		listRoom: max(o.residentBytes()*4/5-sums.indexBytes, o.residentBytes()/4, 1),
+		ShrunkBytes: sums.shrinkage,
+		trayRoom:    o.trayBytesFor(sums.baseBytes),
+		listRoom:    max(o.residentBytes()*4/5-sums.indexBytes, o.residentBytes()/4, 1),
 	}
 	stats.UnwrittenBytes = 2 * (sums.bufferBytes + sums.runBytes)
 	stats.spare, stats.Mood = o.Spare(), s.chores.mood

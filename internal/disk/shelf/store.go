@@ -70,6 +70,8 @@ type shelf struct {
 	sinceFold  []run // What has spilled since that began.
 	wanted     bool  // It is to be folded, whatever its sizes.
 	unfoldable bool  // A fold could not read it.
+	unsurveyed bool  // It has been written, or made, since its last survey.
+	shrinkage  int64 // What that found a fold would free of its base.
 }
 
 func (h *shelf) use(c *contents)       { c.eachFile(func(f *file) { f.users[h] = struct{}{} }) }
@@ -84,6 +86,7 @@ type sums struct {
 	baseBytes, frozenBytes, indexBytes int64
 	laterBytes, listBytes, runBytes    int64
 	excessBytes, excessListBytes       int64 // By which shelves that can be folded are overgrown.
+	shrinkage                          int64
 	stuckListBytes                     int64 // Of the shelves that cannot.
 
 	// These are not enter's.
@@ -222,6 +225,7 @@ func (s *Store) count(h *shelf, sign int64) {
 	if h.unfoldable {
 		sums.stuckListBytes += sign * later.listBytes
 	}
+	sums.shrinkage += sign * h.shrinkage
 	sums.laterBytes += sign * later.bytes()
 	sums.listBytes += sign * later.listBytes
 	excess, listExcess := s.excess(h)
@@ -274,6 +278,7 @@ func (s *Store) swap(old, fresh []*shelf) {
 	for _, h := range fresh {
 		s.enter(h)
 		h.use(h.contents)
+		h.unsurveyed = len(h.contents.tiers)+len(h.contents.runs)+len(h.buffer.entries) > 0
 	}
 	for _, h := range old {
 		s.letGo(h.contents)

@@ -38,6 +38,7 @@ func (s *Store) Apply(writes []Write) error {
 		s.showing.Lock()
 		for _, h := range touched {
 			h.show()
+			h.unsurveyed = true
 		}
 		s.showing.Unlock()
 		full := slices.DeleteFunc(touched, func(h *shelf) bool { return h.buffer.usedBytes() < s.opts.SpillBytes })
