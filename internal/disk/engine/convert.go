@@ -52,6 +52,13 @@ func (s *shelves) adopt() error {
 	return s.store.Adopt(all, size)
 }
 
+// awaitsPebble keeps a conversion from filling the disk. Pebble frees a span only some time after it is dropped, by rewriting files of values.
+// Where room is so short that it does that at any price, each span waits for the one before.
+func (s *shelves) awaitsPebble(unreleased bool) bool {
+	droppedAt := s.db.reclaimer.droppedAt.Load()
+	return closeToFull(s.db.opts.Room(), 0) && (unreleased || droppedAt != nil && time.Since(*droppedAt) < leavingFor)
+}
+
 // releaseLeftovers drops what a crash has left in Pebble of the data that shelves no longer need.
 func (s *shelves) releaseLeftovers() {
 	var needed []interval.Interval

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 // This file keeps the engine from filling its disk. See journal/decisions/full-disk.md.
@@ -20,6 +22,11 @@ func (db *DB) UnwrittenBytes() int64 {
 		return 2*db.Backlog() + db.shelves.store.Stats().UnwrittenBytes // A write may be nearly all key.
 	}
 	return db.Backlog() + db.committer.unflushed.bytes()
+}
+
+// closeToFull is true of a full disk too. A node refuses writes until it has somewhat more than its reserve again.
+func closeToFull(room ranges.Room, unwrittenBytes int64) bool {
+	return room.Free-unwrittenBytes < room.Reserve*3/2
 }
 
 // checkRoom refuses a new table or blob file on a disk that is down to a quarter of its

@@ -164,6 +164,7 @@ func (s *shelves) options() shelf.Options {
 	}
 	if reserve := o.Room().Reserve; reserve > 0 {
 		options.ShelfBytes = min(options.ShelfBytes, max(reserve/8, 1<<20)) // A fold must fit in a part of it.
+		options.AwaitsFrozen = s.awaitsPebble
 		options.Spare = func() int64 { return o.Room().ForSmallerCopy() }
 	}
 	return options

@@ -1,8 +1,6 @@
 package shelf
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -172,8 +170,8 @@ func (s *Store) nextFold() *fold {
 			return f
 		}
 	}
-	due, mayGrow := s.nextDue(), s.mayGrow(stats)
-	if mayGrow && (due == nil || s.chores.mood != Thrifty && stats.trayPressure > max(1, stats.growthPressure)) {
+	due := s.nextDue()
+	if due == nil || s.clearsFirst(due, stats) {
 		if f := s.nextClearing(); f != nil {
 			return f
 		}
@@ -181,7 +179,7 @@ func (s *Store) nextFold() *fold {
 	if due != nil {
 		return s.beginFold(s.withSmallNeighbours(due))
 	}
-	if !mayGrow {
+	if !s.mayGrow(stats) {
 		return nil
 	}
 	if s.tooManyShelves() {
@@ -202,7 +200,7 @@ func (s *Store) hasChores(stats *Stats) bool {
 	if stats.awaitsCheckpoint() {
 		return false
 	}
-	return c.due.Len() > 0 || s.mayGrow(stats) && (c.clearing != nil || s.wantsClearing(stats) || s.tooManyShelves() || c.frozen.Len() > 0)
+	return c.due.Len() > 0 || s.trayToClear(stats) != nil || s.mayGrow(stats) && (s.tooManyShelves() || c.frozen.Len() > 0)
 }
 
 // Each start begins new trays.
@@ -228,7 +226,7 @@ func (s *Store) tooManyShelves() bool {
 // nextClearing returns a fold for the next user of the tray that is being cleared.
 func (s *Store) nextClearing() *fold {
 	for c := &s.chores; ; c.clearing = nil {
-		if c.clearing == nil && !s.beginClearing() {
+		if !s.chooseClearing() {
 			return nil
 		}
 		var next *shelf
@@ -246,25 +244,16 @@ func (s *Store) nextClearing() *fold {
 	}
 }
 
-// beginClearing chooses the tray that frees most, if they take too much room. If they are too many, or their keys
-// take too much memory, it chooses the oldest.
-func (s *Store) beginClearing() bool {
-	c, stats := &s.chores, s.currentStats()
-	if !s.wantsClearing(stats) {
-		return false
+// chooseClearing reports whether there is a tray to clear, which then takes no more.
+func (s *Store) chooseClearing() bool {
+	c, tray := &s.chores, s.trayToClear(s.currentStats())
+	if tray != nil && tray != c.clearing {
+		c.clearing, c.spared = tray, map[*shelf]struct{}{}
+		if column := slices.Index(s.columns, tray); column >= 0 {
+			s.endFilling(&s.columns[column])
+		}
 	}
-	trays := slices.SortedFunc(maps.Values(s.trays), func(a, b *file) int { return cmp.Compare(a.number, b.number) })
-	trays = slices.DeleteFunc(trays, (*file).stuck)
-	c.clearing = trays[0]
-	if s.traysTooLarge(stats) {
-		gain := func(f *file) int64 { return f.size.Load() - max(f.carriedBytes, f.stuckBytes) }
-		c.clearing = slices.MaxFunc(trays, func(a, b *file) int { return cmp.Compare(gain(a), gain(b)) })
-	}
-	c.spared = map[*shelf]struct{}{}
-	if column := slices.Index(s.columns, c.clearing); column >= 0 {
-		s.endFilling(&s.columns[column])
-	}
-	return true
+	return tray != nil
 }
 
 func (s *Store) small(h *shelf) bool {

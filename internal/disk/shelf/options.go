@@ -33,6 +33,9 @@ type Options struct {
 	Remove func(path string, hurry bool) error
 	// Spare returns how much of the disk folds may still take. Unless set, there is plenty. It must not wait, and nor must the functions below.
 	Spare func() int64
+	// AwaitsFrozen reports that the disk cannot afford to copy more out of Frozen, until that has freed what was copied before.
+	// It is told whether some of that may be yet to be released.
+	AwaitsFrozen func(unreleased bool) bool
 	// OnTrouble is told each error of Run's work, which goes on, and each read of an index or a list that the disk refuses, though its twin may make up for it.
 	OnTrouble func(error)
 	// TroublePause is how long Run then waits.
@@ -61,6 +64,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.OnCheckpointWanted == nil {
 		o.OnCheckpointWanted = func() {}
+	}
+	if o.AwaitsFrozen == nil {
+		o.AwaitsFrozen = func(bool) bool { return false }
 	}
 	if o.OnTrouble == nil {
 		o.OnTrouble = func(error) {}

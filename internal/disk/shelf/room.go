@@ -1,5 +1,7 @@
 package shelf
 
+import "cmp"
+
 // A fold writes before it frees, and a tray goes only once all its shelves are folded. So on a disk that fills, trays are
 // kept within the room that is left, and on a full one the folds come first that free most.
 
@@ -67,7 +69,45 @@ func (s *Store) nextDue() (next *shelf) {
 }
 
 // mayGrow reports whether there is room for the folds that may not shrink their bases.
-func (s *Store) mayGrow(stats *Stats) bool { return stats.spare >= shrinkingRoom*s.opts.ShelfBytes }
+func (s *Store) mayGrow(stats *Stats) bool {
+	return stats.spare >= shrinkingRoom*s.opts.ShelfBytes && !stats.awaitsFrozen
+}
+
+// mayClear reports whether there is room to clear a tray. One of deletes needs none, and its shelves may not be due.
+func (s *Store) mayClear(tray *file, stats *Stats) bool {
+	if s.mayGrow(stats) {
+		return true
+	}
+	if stats.awaitsFrozen {
+		return false
+	}
+	var growth int64
+	for h := range tray.users {
+		later := h.contents.later()
+		growth += later.valueBytes + later.listBytes*(later.keys-later.deletes)/max(later.keys, 1)
+	}
+	return growth <= s.opts.smallBaseBytes()
+}
+
+// clearsFirst reports whether trays come before a shelf that is due. On a full disk, that is if they free more for the work.
+// A delete puts its key into a tray twice, so with long keys it takes more room there than the fold of its shelf frees.
+func (s *Store) clearsFirst(due *shelf, stats *Stats) bool {
+	if s.chores.mood != Thrifty {
+		return stats.trayPressure > max(1, stats.growthPressure)
+	}
+	waste := stats.TrayBytes - stats.StuckBytes - stats.LaterBytes
+	return float64(waste)/float64(max(stats.BaseBytes, 1)) > float64(due.gain())/float64(max(due.contents.baseSize.Bytes, 1))
+}
+
+// roomPressure slows writers as they take the last of the room that folds need, as long as those have something to free.
+// A disk that cannot take one more fold would stay full for good.
+func (s *Store) roomPressure(stats *Stats) float64 {
+	short := float64(shrinkingRoom+1) - float64(stats.spare)/float64(s.opts.ShelfBytes)
+	if short <= 0 || stats.RetiredBytes == 0 && !s.hasChores(stats) {
+		return 0
+	}
+	return brakingFrom + short
+}
 
 // awaitsCheckpoint reports whether folds have run so far ahead of the freeing of their files that they might take the room of
 // the very checkpoint that frees them.
@@ -85,7 +125,26 @@ func (s *Store) traysTooLarge(stats *Stats) bool {
 	return stats.TrayBytes-stats.StuckBytes >= max(most, 1)
 }
 
-// wantsClearing reports whether some tray is to be cleared, for whatever reason.
-func (s *Store) wantsClearing(stats *Stats) bool {
-	return stats.trayPressure >= clearingFrom || s.traysTooLarge(stats) || s.tooManyTrays()
+// trayToClear returns the one that is being cleared, if there is room to go on. Otherwise it chooses the tray that frees most,
+// if they take too much room, and the oldest if they are too many or their keys take too much memory. It may return nil.
+func (s *Store) trayToClear(stats *Stats) (best *file) {
+	if f := s.chores.clearing; f != nil && s.mayClear(f, stats) {
+		return f
+	}
+	tooLarge := s.traysTooLarge(stats)
+	if !tooLarge && stats.trayPressure < clearingFrom && !s.tooManyTrays() {
+		return nil
+	}
+	gain := func(f *file) int64 {
+		if !tooLarge {
+			return 0
+		}
+		return f.size.Load() - max(f.carriedBytes, f.stuckBytes)
+	}
+	for _, f := range s.trays {
+		if !f.stuck() && (best == nil || cmp.Or(cmp.Compare(gain(f), gain(best)), cmp.Compare(best.number, f.number)) > 0) && s.mayClear(f, stats) {
+			best = f
+		}
+	}
+	return best
 }

@@ -36,6 +36,7 @@ type Stats struct {
 
 	spare, trayRoom, listRoom    int64
 	trayPressure, growthPressure float64
+	awaitsFrozen                 bool
 }
 
 // Stats never waits for the disk.
@@ -74,6 +75,7 @@ func (s *Store) currentStats() *Stats {
 	}
 	stats.UnwrittenBytes = 2 * (sums.bufferBytes + sums.runBytes)
 	stats.spare, stats.Mood = o.Spare(), s.chores.mood
+	stats.awaitsFrozen = sums.frozenBytes > 0 && o.AwaitsFrozen(stats.RetiredBytes+s.dir.doomedBytes.Load() > 0)
 	if stats.Mood == Patient { // A drop frees nothing of trays, so it must not take their room.
 		stats.trayRoom = max(stats.trayRoom, o.trayBytesFor(sums.baseFileBytes))
 	}
@@ -92,6 +94,7 @@ func (s *Store) currentStats() *Stats {
 	}
 	stats.Pressure = max(stats.trayPressure, stats.growthPressure)
 	stats.ShortOfMemory = memory > max(room, clearingFrom*3/4) || sums.indexBytes+sums.listBytes > o.residentBytes()
+	stats.Pressure = max(stats.Pressure, s.roomPressure(stats))
 	mayWait := max(min(stats.trayRoom/8, stats.spare/4), 0)
 	if stats.Mood == Thrifty {
 		mayWait = 0
