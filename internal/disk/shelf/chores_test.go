@@ -345,3 +345,18 @@ func TestAQueueDoesNotReadItsPastAgainAndAgain(t *testing.T) {
 		holds(t, r.Store, r.want, manner{})
 	}
 }
+
+func TestWritersDoNotWaitForWholeSyncs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Options{})
+	r.disk.syncsWhole = true
+	syncs := r.count("writeback", "sync")
+	for i := range 100 {
+		r.write(r.pair(i, 100<<10))
+	}
+	if *syncs > 1 {
+		t.Fatalf("%d syncs", *syncs)
+	}
+	r.restart()
+	r.verify()
+}

@@ -33,6 +33,7 @@ type testDisk struct {
 	names        map[string]*inode
 	durableNames map[string]*inode
 	handles      int
+	syncsWhole   bool // SyncTo says that it has synced all, as off ext4. It has not, since nothing may rest on that.
 }
 
 type operation struct {
@@ -281,8 +282,10 @@ func (f *testFile) SyncTo(int64) (bool, error) {
 		clear(f.n.dirty)
 		return false, syscall.EIO
 	}
-	return false, nil
+	return f.d.syncsWhole, nil
 }
+
+func (f *testFile) Fd() uintptr { return vfs.InvalidFd }
 
 func (f *testFile) SyncData() error {
 	err := f.begin("sync", 0, 0)

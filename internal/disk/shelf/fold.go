@@ -152,7 +152,11 @@ func (f *fold) shouldCarry() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	most := int64(baseBytes * f.s.opts.TrayShare / 4)
+	share := f.s.opts.TrayShare
+	if stats.Mood == Thrifty {
+		share = min(share, 1.0/thriftyShare)
+	}
+	most := int64(baseBytes * share / 4)
 	var m sorted.Merger
 	for m.Start(runs, p.span, false); moved < most && m.Next(); {
 		if at := placeOf(m.Value); at.owner == f.tray.number {

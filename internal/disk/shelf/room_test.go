@@ -1,6 +1,10 @@
 package shelf
 
-import "testing"
+import (
+	"fmt"
+	"syscall"
+	"testing"
+)
 
 func TestMoodsAndRoomAgainstAModel(t *testing.T) {
 	eachSeed(t, 8, func(t *testing.T, seed uint64) {
@@ -12,6 +16,7 @@ func TestMoodsAndRoomAgainstAModel(t *testing.T) {
 			if span, _, _ := w.randomSpan(); w.rng.IntN(3) == 0 {
 				must(w, w.Rewrite(span))
 			}
+			w.surveyAll()
 			for range 40 {
 				w.step()
 			}
@@ -60,5 +65,62 @@ func TestOnlyABusyStoreKeepsMoreInTrays(t *testing.T) {
 	r.verify()
 	if stats := r.Stats(); stats.TrayBytes > stats.BaseBytes/2 {
 		t.Fatalf("%+v", stats)
+	}
+}
+
+// Each delete puts more into a tray than it frees of a base.
+func TestDeletesOfLongKeysFreeAFullDisk(t *testing.T) {
+	t.Parallel()
+	const pairs = 8000
+	r := newRig(t, roomy)
+	key := func(i int) []byte { return fmt.Appendf(keyOf(i), "%01000d", i) }
+	st := r.Stage(everything)
+	for i := range pairs {
+		must(t, st.Add(key(i), nil))
+	}
+	must(t, st.Install())
+	r.checkpoint()
+	size := r.disk.bytes() + 5*roomy.ShelfBytes // What a node has at its reserve.
+	r.Store.opts.Spare = func() int64 { return size - r.disk.bytes() }
+	r.disk.before = func(op operation) error {
+		if op.kind == "write" && !IsTray(op.name) && r.disk.bytes()+op.length > size {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	must(t, r.SetMood(Thrifty))
+	for n, i := range r.rng.Perm(pairs) {
+		r.write(Write{Key: key(i), Delete: true})
+		// Deletes outrun the folds, unless they are slowed.
+		for folds := 0; folds == 0 && n%50 == 0 || r.Delay(1<<20).Milliseconds() > 100; folds++ {
+			if _, err := r.Tidy(noPause); err != nil || folds > 1000 {
+				t.Fatalf("after %d deletes: %v: %+v", n, err, r.Stats())
+			}
+			r.checkpoint()
+			must(t, r.Sweep())
+		}
+	}
+	r.settle()
+	r.verify()
+	if r.disk.bytes() > roomy.ShelfBytes {
+		t.Fatalf("%d bytes are left: %+v", r.disk.bytes(), r.Stats())
+	}
+}
+
+func TestTheKeysOfOneShelfTakeLittleOfTheMemory(t *testing.T) {
+	t.Parallel()
+	opts := roomy
+	opts.ShelfBytes, opts.MemoryBytes, opts.BusyTrayBytes = 1<<20, 5<<19, 64<<20
+	r := newRig(t, opts)
+	for i := 0; r.Delay(1<<20).Seconds() < 1; i++ { // No fold runs.
+		r.write(Write{Key: fmt.Appendf(keyOf(i), "%0200d", i)})
+		if stats := r.Stats(); stats.ListBytes > opts.MemoryBytes/4 {
+			t.Fatalf("writers have not been slowed: %+v", stats)
+		}
+	}
+	r.settle()
+	r.verify()
+	if r.Stats().ListBytes > 0 || r.Braking() > 1 {
+		t.Fatalf("%+v", r.Stats())
 	}
 }

@@ -289,13 +289,47 @@ func TestDamageOnEveryNodeIsHealed(t *testing.T) {
 	}
 }
 
+func trays(n *localcluster.Node) []string {
+	paths, _ := filepath.Glob(n.Dir + "/store/data/*.tray")
+	return paths
+}
+
+// spoilSystemRange damages the member list. In Pebble that is large enough to be kept in a blob file, where it shares no block with other keys.
+// A tray has its earlier versions too.
+func (s *stocked) spoilSystemRange(n *localcluster.Node) {
+	if len(trays(n)) == 0 {
+		s.flip(n, "*.blob", []byte("scrub-rate"))
+	}
+	for _, path := range trays(n) {
+		content, err := os.ReadFile(path)
+		check(s.t, err)
+		check(s.t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("scrub-rate"), []byte("scrub-rat!")), 0o600))
+	}
+}
+
+// spoilSystemRangeAndNeighbour takes one bit in Pebble, where the member list's key shares a block with the first keys of the first range.
+func (s *stocked) spoilSystemRangeAndNeighbour(n *localcluster.Node) {
+	if len(trays(n)) == 0 {
+		s.flip(n, "*.sst", s.value(0, 0))
+		return
+	}
+	s.spoilSystemRange(n)
+	s.flip(n, "*.tray", s.value(0, 0))
+}
+
 // spoilFilter damages the Bloom filter of the table that holds the keys. No scan needs it.
+// On shelves it takes that of the table that describes them, and one copy of a list of keys.
 func (s *stocked) spoilFilter(n *localcluster.Node) {
+	held := s.value(7, 0)
+	if len(trays(n)) > 0 {
+		held = []byte("described")
+		s.flip(n, "*.tray", []byte("r07/"))
+	}
 	paths, _ := filepath.Glob(n.Dir + "/store/data/*.sst")
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		check(s.t, err)
-		if bytes.Contains(content, s.value(7, 0)) {
+		if bytes.Contains(content, held) {
 			content[filterOffset(s.t, path)] ^= 4
 			check(s.t, os.WriteFile(path, content, 0o600))
 		}
@@ -325,11 +359,9 @@ func TestOneNodeServesWhatIsSound(t *testing.T) {
 		lost        []int
 		losesSystem bool
 	}{
-		"a range": {func(s *stocked) { s.rot(s.Node(0), 7) }, []int{7}, false},
-		// The member list is large enough to be kept in a blob file, where it shares no block with other keys.
-		"the system range": {func(s *stocked) { s.flip(s.Node(0), "*.blob", []byte("scrub-rate")) }, nil, true},
-		// Its key lies in a table, and shares a block with the first keys of the first range.
-		"the system range and its neighbour": {func(s *stocked) { s.flip(s.Node(0), "*.sst", s.value(0, 0)) }, []int{0}, true},
+		"a range":                            {func(s *stocked) { s.rot(s.Node(0), 7) }, []int{7}, false},
+		"the system range":                   {func(s *stocked) { s.spoilSystemRange(s.Node(0)) }, nil, true},
+		"the system range and its neighbour": {func(s *stocked) { s.spoilSystemRangeAndNeighbour(s.Node(0)) }, []int{0}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := stock(t, 1, smallValues)

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -25,9 +23,6 @@ var (
 // -wedge.nodes 1 -wedge.disk 2048 -wedge.key 200.
 func TestDeletingSmallValuesFromAFullDiskFreesIt(t *testing.T) {
 	needsCores(t, 4)
-	if os.Getenv("DROVER_LAYOUT") == "shelves" && knownbug.Expect(t, "deletes-wedge-a-full-disk-of-shelves", "and a delete has failed for") {
-		return
-	}
 	c := start(t, localcluster.Options{
 		Nodes: *wedgeNodes, Flags: []string{"--memory", "2GiB"}, Prepare: disksOfSize(t, *wedgeDiskMiB, []int{0, 1, 2}[:*wedgeNodes]...),
 	})
