@@ -135,6 +135,7 @@ func checkTwins(t twins, f *file, origin int64, span ranges.Span, inMemory bool,
 
 // checkAll scans span, and goes on after whatever it cannot read.
 func (sc *scanner) checkAll(p part, span ranges.Span, report func(Finding)) error {
+	sc.later.lost = func(failed *ReadError) { report(Finding{ReadError: failed}) } // To begin again for each would read a whole window.
 	for {
 		_, err := sc.scan(p, span, func(_, _ []byte) bool { return true })
 		failed, ok := errors.AsType[*ReadError](err)

@@ -26,6 +26,7 @@ type manner struct {
 	back, bulk bool
 	blank      bool                    // Of values in trays, only the lengths are right.
 	pause      func(bytes int64) error // If set, it is told of each large read, and may wait or end the scan.
+	lost       func(*ReadError)        // If set, it is told of each value in a tray that cannot be read, and the scan goes on.
 }
 
 func (m *manner) rest(bytes int64) error {
@@ -233,6 +234,11 @@ func (w *window) take(visit func(key, value []byte) bool) (more bool, err error)
 		}
 	}
 	value, err := w.readValue(key, it.place, &w.record)
+	if failed, ok := errors.AsType[*ReadError](err); ok && w.lost != nil {
+		w.lost(failed)
+		err = w.rest(0) // A reader that has been told to stop fails for every key.
+		return err == nil, err
+	}
 	return err == nil && visit(key, value), err
 }
 

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bytes"
+	"io"
 	"testing"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -55,5 +56,34 @@ func (r *rig) salvage(f File, content []byte) {
 	}
 	for _, span := range ranges.Union(doubtful...) {
 		must(r, r.Rewrite(span))
+	}
+}
+
+type countingReader struct {
+	io.ReaderAt
+	bytes int
+}
+
+func (r *countingReader) ReadAt(b []byte, offset int64) (int, error) {
+	r.bytes += len(b)
+	return r.ReaderAt.ReadAt(b, offset)
+}
+
+func TestACheckTakesNoLongerForEachValueThatIsLost(t *testing.T) {
+	t.Parallel()
+	const pairs = 4000
+	r := newRig(t, Options{})
+	for i := range pairs {
+		r.write(r.pair(i, 100))
+	}
+	r.checkpoint()
+	f, v := r.Files()[0], r.View(everything)
+	defer v.Close()
+	content := bytes.Clone(r.disk.names[f.Name].data)
+	clear(content[:pairs/2*(100+checksumBytes)])
+	in, lost := &countingReader{ReaderAt: bytes.NewReader(content)}, 0
+	must(t, v.CheckFile(everything, f.Number, in, noPause, func(Finding) { lost++ }))
+	if lost != pairs/2 || in.bytes > 4*len(content) {
+		t.Fatalf("%d values are lost, and %d bytes were read of a file of %d", lost, in.bytes, len(content))
 	}
 }
