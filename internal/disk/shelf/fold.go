@@ -73,8 +73,11 @@ func (f *fold) rewrite() error {
 	var least int64 // That the result will have, but for deletes.
 	for _, p := range f.parts {
 		least += max(p.baseSize.Bytes, p.later().valueBytes)
+		if most := s.opts.shelfListBytes(); p.later().listBytes > most { // It will be due this soon again, so it had better be short.
+			w.cutBytes = min(max(most, s.opts.ShelfBytes/4), s.opts.ShelfBytes)
+		}
 	}
-	if least < s.opts.ShelfBytes*3/2 {
+	if least < w.cutBytes*3/2 {
 		w.cutBytes *= 2 // A shelf that has grown a little is not to shed a sliver.
 	}
 	sc, done := s.newScanner(manner{bulk: true, pause: f.pause})
