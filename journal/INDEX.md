@@ -230,7 +230,6 @@ Written by `go run ./tools/journal`.
 - [A tray that is cut short is salvaged again and again](bugs/a-short-tray-is-salvaged-for-ever.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
-- [Deletes of long keys can wedge a full disk of shelves](bugs/deletes-wedge-a-full-disk-of-shelves.md)
 - [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [At full size, nodes of 4 cores are overloaded before the growth begins](bugs/full-overloads-its-old-nodes.md)
@@ -257,6 +256,7 @@ Written by `go run ./tools/journal`.
 ## Closed bugs
 - [One burst leaves publishing 40 times slower](bugs/a-burst-slows-publishing-for-good.md)
 - [A blocked pop ran for a client whose close was stuck behind its commands](bugs/a-close-behind-a-full-socket.md)
+- [`--convert` filled a nearly full disk](bugs/a-conversion-fills-the-disk.md)
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
 - [A hot range stays on a node that is too weak for it](bugs/a-hot-range-stays-on-a-weak-node.md)
 - [A key that a frozen leader logs as it wakes can expire early, if all machines then lose power](bugs/a-key-logged-on-waking-can-expire-early.md)
@@ -377,6 +377,7 @@ Written by `go run ./tools/journal`.
 - [A new leader that heard no ages kept its range silent for ever](bugs/deaf-leader-polls-for-ever.md)
 - [A script that passed the limit on calls kept half of its writes](bugs/deep-script-keeps-its-writes.md)
 - [The error of `DeleteRange` was not `ErrClosed` after `Close`](bugs/deleterange-drops-its-cause.md)
+- [Deletes of long keys can wedge a full disk of shelves](bugs/deletes-wedge-a-full-disk-of-shelves.md)
 - [Deleting small values from a full disk wedges it for good](bugs/deletes-wedge-a-full-disk.md)
 - [`FLUSHDB` and `DELRANGE` deleted what their client wrote after it had left](bugs/deletion-outlives-its-client.md)
 - [A running `DELRANGE` or `FLUSHDB` outlived its grant, password or certificate](bugs/deletion-outlives-its-right.md)
@@ -556,6 +557,7 @@ Written by `go run ./tools/journal`.
 - [A range with one replica waits for the operator if it loses an unflushed entry](bugs/lone-replica-loses-an-entry.md)
 - [With TLS, two nodes that had each started thousands of times could not connect](bugs/long-history-is-refused-with-tls.md)
 - [A node that had started a hundred times, and lost its large packets, could not reach a restarted peer](bugs/long-history-needs-large-packets.md)
+- [Long keys with small values took a node on shelves to twice its memory](bugs/long-keys-take-shelves-past-their-memory.md)
 - [A power cut just after a missed split lost what the leftover had not flushed](bugs/long-log-goes-before-its-flush.md)
 - [A member list of over 1 MiB pins the system range](bugs/long-member-list.md)
 - [A pop of a long job was lost with its leader, although the worker's node was up](bugs/long-reply-is-lost-with-its-leader.md)
@@ -579,6 +581,7 @@ Written by `go run ./tools/journal`.
 - [`status` showed a missing voter of a range that had merged](bugs/missing-voter-outlasts-its-range.md)
 - [A move never ended if its target stayed a megabyte behind](bugs/move-never-catches-up.md)
 - [`drover move` said "Moved" for another command's move](bugs/move-takes-another-for-its-own.md)
+- [Moves did not slow for shelves that were behind](bugs/moves-ignore-the-pressure-of-shelves.md)
 - [A move's target took the term from a voter whose election was slow, and was faulty too](bugs/moves-target-takes-a-voters-term.md)
 - [A `MULTI` that got `NOAUTH` let the commands behind it through](bugs/multi-without-a-password.md)
 - [A `MultiPut` of large values took 48 s to be refused](bugs/multiput-fails-slowly.md)
@@ -768,6 +771,8 @@ Written by `go run ./tools/journal`.
 - [A second `restore` deletes the record of the first](bugs/second-restore-deletes-the-record.md)
 - [During an upgrade, only a replica's first offer of a snapshot waited for a comparison](bugs/second-snapshot-does-not-wait.md)
 - [An old disk was not judged if its node had been trusted before](bugs/second-trust-is-not-judged.md)
+- [Shelves kept values that smaller ones had replaced, and large values that were deleted among small keys](bugs/shelves-keep-replaced-values.md)
+- [Off ext4, shelves waited for whole syncs under their lock](bugs/shelves-sync-under-their-lock.md)
 - [Leaders that change very often make a sound voter missing](bugs/short-leaders-blame-a-voter.md)
 - [Leaders that keep changing hide a voter that does not keep up](bugs/short-leaders-hide-a-voter.md)
 - [A node that lacks its last acknowledged entry panics at every start](bugs/short-log-panics.md)
@@ -834,6 +839,7 @@ Written by `go run ./tools/journal`.
 - [Another node's start deleted the token that proved a lone node's disk old](bugs/sweep-takes-a-lone-nodes-token.md)
 - [A candidate could get a whole move, and know none of it to have committed](bugs/tail-hides-the-commit.md)
 - [A limited credential could make a node drop lines of its audit](bugs/tenant-drops-audit-lines.md)
+- [The check of a tray began again after each lost value](bugs/the-check-of-a-tray-begins-again.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bugs/three-bits-pass-for-one.md)
 - [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bugs/tls-backlog-passes-a-refusal.md)
 - [Under TLS, a blocked pop outlived its client's close](bugs/tls-close-goes-unseen.md)

@@ -51,7 +51,7 @@ func TestHealthShowsThatFoldsAreBehind(t *testing.T) {
 	defer close(resumed)
 	home := CommitStage(t, db, 2)
 	for i := 0; db.Health().Pressure <= 1; i++ {
-		Expect(t, "the pressure rises in time", i < 1000, true)
+		Expect(t, "the pressure rises in time", i < 150, true)
 		for Write(db, home, stockKey(0, i)+"="+strings.Repeat(".", 256<<10)); db.Backlog() > 1<<20 && db.Health().Pressure <= 1; {
 			time.Sleep(time.Millisecond)
 		}
