@@ -17,9 +17,11 @@ An eviction closed at any point, even with a write in flight. So did the end of 
 | An eviction? | The connection has lost its memory, so the rest of its batch is refused at once. A transaction that is open still has 2.5 s |
 | A pipeline that has only read? | It is cut, and sending it again does no harm |
 
+**The first fix was not whole.** The same load still counted twice in 2 runs of 6. A stop that came while the first commands lay in a pack ended the reading, since nothing had written yet, and the pack was then sent. A pack now keeps the reader too.
+
 **Cost.** One `ioctl` for each batch that writes. A forgotten `WATCH` holds a stop for 5 s.
 
 **What is left.** A client that pauses amid a pipeline, exactly between two commands and for longer than the node takes to answer all before, looks like one that has finished. No node can tell.
 A transaction that stays open for over 5 s of a stop [loses its `WATCH`](restart-drops-a-watch.md).
 
-**Tests.** `TestAConnectionThatMustLeaveCutsNoPipeline` and `TestAStopServesTheRestOfAPipelineAndOfASlowTransaction` failed before.
+**Tests.** `TestAConnectionThatMustLeaveCutsNoPipeline`, `TestAStopServesTheRestOfAPipelineAndOfASlowTransaction` and `TestAStopThatComesBeforeAPipelinesFirstWriteCutsNothing` failed before.

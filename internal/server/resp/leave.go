@@ -57,7 +57,7 @@ func (c *conn) leaving() bool { return c.ctx.Err() != nil || c.pipe.account.Dism
 // mustLeave reports whether the reader is to take no more from the socket.
 func (c *conn) mustLeave() bool {
 	p := c.pipe
-	if !c.leaving() {
+	if !c.leaving() || c.pack != nil { // That may have the batch's first write.
 		return false
 	}
 	p.mu.Lock()
@@ -66,10 +66,7 @@ func (c *conn) mustLeave() bool {
 }
 
 // wakeReader has a reader that waits for input look again at whether it must leave.
-func (c *conn) wakeReader() {
-	c.woken.Store(true)
-	c.raw.SetReadDeadline(time.Now())
-}
+func (c *conn) wakeReader() { c.raw.SetReadDeadline(time.Now()) }
 
 // keepsTransaction reports whether a WATCH or a MULTI is open.
 func (c *conn) keepsTransaction() bool { return c.transaction != nil || len(c.watches) > 0 }
