@@ -115,6 +115,7 @@ var atLimits = map[string]string{
 	"stream * f LONG":          "xadd",
 	"stream - +":               "xrange",
 	"stream + -":               "xrevrange",
+	"STREAM stream":            "xinfo",
 	"stream ... #":             "xdel",
 	"stream MAXLEN 0":          "xtrim",
 	"BLOCK 0 STREAMS stream 0": "xread",

@@ -41,6 +41,7 @@ func (c cluster) splitAt(keys ...api.Key) {
 func TestNoClientSeesOrChangesAPageOrAHead(t *testing.T) {
 	needsCores(t, 2)
 	c := start(t, localcluster.Options{Dir: localtest.MemoryDir(t)})
+	olds := []string{localtest.BinaryAt(t, release.Of(version.V0_4)), localtest.BinaryAt(t, release.Of(version.V0_5))} // No context outlasts a build.
 	port, db, ctx, list := c.port(c.Node(0)), c.dial(c.Nodes()...), testContext(t), []byte("log/1")
 	port.push("log/1")
 	port.push("log/2")
@@ -65,13 +66,12 @@ func TestNoClientSeesOrChangesAPageOrAHead(t *testing.T) {
 		t.Errorf("a page is found: %v", err)
 	}
 	c.contents().mustEqual(t, dataset{"log/1": wire.HeadMark + "\x04", "log/2": wire.HeadMark + "\x04"})
-	for _, v := range []version.Version{version.V0_4, version.V0_5} {
-		old := localtest.BinaryAt(t, release.Of(v))
+	for _, old := range olds {
 		if out, err := c.runWith(old, "scan", "", ""); err != nil || strings.Count(out, "\n") != 2 {
-			t.Errorf("the scan of %v: %.200q, %v", v, out, err)
+			t.Errorf("the scan of %s: %.200q, %v", old, out, err)
 		}
 		if out, err := c.runWith(old, "put", "new", wire.HeadMark); err == nil || !strings.Contains(out, "reserved") {
-			t.Errorf("the put of %v: %q, %v", v, out, err)
+			t.Errorf("the put of %s: %q, %v", old, out, err)
 		}
 	}
 	port.says("ERR values that begin", "msetnx", "a", "1", "new", head)
@@ -83,7 +83,7 @@ func TestNoClientSeesOrChangesAPageOrAHead(t *testing.T) {
 	port.says("ERR keys of this form", "rpush", page.Key[len(list):len(page.Key)-16], "The tag alone.")
 	port.says("2", "dbsize")
 
-	if n, err := db.DeleteRange(ctx, []byte("log/1\x00"), []byte("log0")); n != 1 || err != nil {
+	if n, err := db.DeleteRange(testContext(t), []byte("log/1\x00"), []byte("log0")); n != 1 || err != nil {
 		t.Errorf("it deleted %d: %v", n, err)
 	}
 	c.awaitPages("log/1")
