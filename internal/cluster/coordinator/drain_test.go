@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -55,5 +56,21 @@ func TestADrainThatCannotFitIsRefused(t *testing.T) {
 		if (err != nil) != c.refused || c.refused && !(strings.Contains(err.Error(), "225") && strings.Contains(err.Error(), "45")) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestADrainToOneNeedsNoRoomForWhatTheOtherNodeHas(t *testing.T) {
+	const mib = 1 << 20
+	r := newRig(t)
+	for _, rep := range r.reports {
+		rep.Vitals = &report.Vitals{Disk: report.Disk{Room: ranges.Room{Free: 557 * mib, Margin: 512 * mib}, Total: 1512 * mib}}
+	}
+	r.reports[2].Loads = []report.Load{{Range: ranges.FirstRange, Leads: true, Bytes: 225 * mib}}
+	r.pass(2 * time.Second)
+	two := *r.memberList
+	two.Members = slices.Clone(two.Members[:2])
+	two.Members[1].Draining = true
+	if err := r.checkRoom(&two, []ranges.NodeID{2}); err != nil {
+		t.Error(err)
 	}
 }

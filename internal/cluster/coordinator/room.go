@@ -31,6 +31,9 @@ func (c *Coordinator) checkRoom(r *membership.List, leaving []ranges.NodeID) err
 			return nil
 		default:
 			spare += max(disk.ForMove(ranges.Drain), 0)
+			if r.Small() { // Those replicas are only removed.
+				held -= c.planner.Totals(m.ID).Bytes
+			}
 		}
 	}
 	if held > spare {
