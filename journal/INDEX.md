@@ -226,14 +226,19 @@ Written by `go run ./tools/journal`.
 
 ## Open bugs
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
+- [A queue that a split has parted stays 26 times slower](bugs/a-parted-queue-stays-slow.md)
 - [A library that times out in a failover applies a write twice, or loses its `WATCH`](bugs/a-resend-after-a-timeout.md)
 - [A tray that is cut short is salvaged again and again](bugs/a-short-tray-is-salvaged-for-ever.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
+- [On a full disk, nothing can be taken out of a collection](bugs/full-disk-takes-no-pop.md)
 - [A node that is full while the others are not can stay full](bugs/full-follower-stays-full.md)
 - [At full size, nodes of 4 cores are overloaded before the growth begins](bugs/full-overloads-its-old-nodes.md)
+- [Its own garbage gets a small collection cut among its pages](bugs/garbage-cuts-a-small-collection.md)
+- [Garbage outruns its collector, which also never rests](bugs/garbage-outruns-its-collector.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
+- [Deleting large values that lie among small keys frees nothing](bugs/large-deletes-among-small-keys-free-nothing.md)
 - [Large reads hold up the other clients of a Redis port](bugs/large-reads-hold-up-a-redis-port.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
@@ -252,6 +257,7 @@ Written by `go run ./tools/journal`.
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
+- [Celery's and RQ's workers exit when their node cannot serve](bugs/workers-exit-at-tryagain.md)
 
 ## Closed bugs
 - [One burst leaves publishing 40 times slower](bugs/a-burst-slows-publishing-for-good.md)
@@ -394,6 +400,7 @@ Written by `go run ./tools/journal`.
 - [A drain that leaves two nodes is accepted, and never ends](bugs/drain-leaves-two-nodes.md)
 - [A drain called a machine empty whose dead successor kept the only spare copy](bugs/drain-passes-over-a-dead-successor.md)
 - [`drain ADDRESS --wait` said "can be switched off" of a machine that held replicas](bugs/drain-picks-a-removed-store.md)
+- [The drain of one of two nodes was refused for room that it did not need](bugs/drain-to-one-wants-room.md)
 - [`drain --wait` never ends if a later store at that address is dead](bugs/drain-waits-for-a-dead-successor.md)
 - [A drain that cannot fit is begun, and never ends](bugs/drain-without-room.md)
 - [`drain --wait` says "can be switched off" of a machine that fills up again](bugs/drained-machine-fills-again.md)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestKeyFinder(t *testing.T) {
@@ -53,5 +54,20 @@ func TestASplitCutsNoCollectionThatStillLacksItsHead(t *testing.T) {
 		if got := finder.finish(); !slices.Equal(got, []string{want}) {
 			t.Errorf("behind %q the split keys are %q", before, got)
 		}
+	}
+}
+
+func TestASplitCutsNoSmallCollectionForItsGarbage(t *testing.T) {
+	if knownbug.Expect(t, "garbage-cuts-a-small-collection", "lies among its pages") {
+		return
+	}
+	finder := keyFinder{limit: 100}
+	finder.add([]byte("board"), 1)
+	for rebuilt := range uint64(20) {
+		finder.add(wire.PageKey([]byte("board"), rebuilt, 1), 5)
+	}
+	finder.add([]byte("other"), 1)
+	if keys := finder.finish(); slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key, "board\x00") }) {
+		t.Errorf("one of %q lies among its pages", keys)
 	}
 }
