@@ -23,4 +23,5 @@ A client that looks up a key a second time gets a route that begins just below t
 The last design passed 20,000 seeds of 200 changes each, with nodes whose map or grant lags.
 
 **Cost.** A limited client has an entry for each prefix in a range. After a grant has changed, its first request for a key may take a few more tries. Others pay a test for nil in each refusal.
+At first the hook took pointers to the request and the answer, which cost every get two allocations. The check of cost showed that.
 It can still count its own ranges, and see their IDs and nodes.

@@ -33,18 +33,17 @@ func (v veil) view() (_ rights.View, known bool) {
 }
 
 // Route implements transport.Veil.
-func (v veil) Route(req *wire.Request, resp *wire.Response) *ranges.Route {
+func (v veil) Route(route ranges.Route, code wire.Code, key string, sentTo ranges.RangeID) *ranges.Route {
 	view, known := v.view()
-	route := *resp.Route
 	if !known || route.Desc == nil {
 		return nil
 	}
-	if resp.Code == wire.Moved && route.Desc.ID == req.Range { // A hint would not tell it that the range has shrunk.
-		if holder, found := v.control.RouteOf(req.Key); found {
+	if code == wire.Moved && route.Desc.ID == sentTo { // A hint would not tell it that the range has shrunk.
+		if holder, found := v.control.RouteOf([]byte(key)); found {
 			route = holder
 		}
 	}
-	return view.Hint(route, string(req.Key), req.Range)
+	return view.Hint(route, key, sentTo)
 }
 
 // Locate implements transport.Veil.
