@@ -144,6 +144,7 @@ Written by `go run ./tools/journal`.
 - [Naming a hot key](decisions/top.md)
 - [One conditional transaction, coordinated by its first key's leader](decisions/transactions.md)
 - [The status shows what was counted, and what has arrived](decisions/true-figures.md)
+- [Programs that lose a race take turns](decisions/turns-for-programs.md)
 - [Shares follow room](decisions/unequal-disks.md)
 - [Rolling upgrades](decisions/upgrades.md)
 - [Values: beside their keys, or separated](decisions/values.md)
@@ -277,6 +278,7 @@ Written by `go run ./tools/journal`.
 - [A suspended node's subscribers skip messages](bugs/a-suspended-node-skips-messages.md)
 - [A test of full shelves starves in the gate](bugs/a-test-of-full-shelves-starves-in-the-gate.md)
 - [A transaction's inner steps counted as writes](bugs/a-transactions-steps-count-as-writes.md)
+- [A script that writes to a range without a majority stops all commands on its first key](bugs/a-write-to-a-lost-range-holds-a-queue.md)
 - [A client that left amid a `MULTI` kept its share of the node's memory for good](bugs/abandoned-multi-keeps-its-memory.md)
 - [A client that used each session once could take a node past its memory](bugs/abandoned-sessions-exhaust-memory.md)
 - [An absurd age is read as a stamp](bugs/absurd-age-is-read-as-a-stamp.md)
@@ -674,6 +676,7 @@ Written by `go run ./tools/journal`.
 - [A restore of a prefix brought back keys that were deleted while it ran](bugs/prefix-restore-revives-keys.md)
 - [After one late vote, all of a range's transactions failed for as long as clients sent them](bugs/probes-keep-transactions-failing.md)
 - [Transactions that rename long values take a small node past its memory](bugs/programs-read-before-they-pay.md)
+- [Programs starve each other, and job queues stop with no fault](bugs/programs-starve-and-queues-stop.md)
 - [A range without a leader waited 2 s more for a snapshot that had given way to its part's](bugs/put-off-snapshot-waits-to-be-asked.md)
 - [A quota that ran out at Pebble's manifest ended the process](bugs/quota-at-a-manifest-ends-the-process.md)
 - [After an unknown `EXEC`, redis-py 4 read that it had not applied, and then it applied](bugs/read-passes-an-unknown-exec.md)

@@ -1,6 +1,6 @@
 # A script that changes two busy keys can fail, and holds up others
 
-Status: closed, as a stated limit.
+Status: fixed in 0.6.0, by [turns](../decisions/turns-for-programs.md). What follows is from before that.
 
 **Who found it.** An independent test of [the fix for scripts that share a later key](scripts-that-share-a-later-key-starve.md), which had made it much worse.
 

@@ -93,15 +93,20 @@ type Transaction struct {
 	Lenient bool
 
 	// Tentative has the session forget a No, so that the sender can try another transaction under the same ID.
-	// Plain writes of the home's keys give way to that for a moment.
 	Tentative bool
+
+	// Turn lets it change the keys that have been claimed under that number. No client's may have one.
+	Turn Turn
 
 	// Post is what it publishes, if anything. Only a program's may have one.
 	Post *Post
 }
 
+// A Turn is a place in line for busy keys. The lower of two goes first, and zero is none.
+type Turn uint64
+
 // The bits of the byte that follows Lenient.
-const isTentative, hasPost = 1, 2
+const isTentative, hasPost, hasTurn = 1, 2, 4
 
 // Request returns the Commit of t, which must not be empty. The range of its first step's key coordinates it.
 func (t *Transaction) Request() Request {
@@ -226,8 +231,8 @@ func (q *Request) checkCommit(forwarded bool) error {
 		return errors.New("the transaction is empty or malformed")
 	} else if forwarded {
 		return t.Check()
-	} else if t.Post != nil {
-		return errors.New("a client's transaction cannot publish")
+	} else if t.Post != nil || t.Turn != 0 {
+		return errors.New("a client's transaction cannot publish, or have a turn")
 	}
 	return cmp.Or(t.RefuseAnchors(), t.Check())
 }
@@ -240,6 +245,9 @@ func (t *Transaction) Append(b []byte) []byte {
 	}
 	if t.Post != nil {
 		bits |= hasPost
+	}
+	if t.Turn != 0 {
+		bits |= hasTurn
 	}
 	b = codec.AppendCount(codec.AppendUint(codec.AppendBool(slices.Grow(b, t.Bytes()), t.Lenient), bits), len(t.Conditions))
 	for _, c := range t.Conditions {
@@ -256,6 +264,9 @@ func (t *Transaction) Append(b []byte) []byte {
 		if s.Anchor != "" {
 			b = codec.AppendBytes(b, s.Anchor)
 		}
+	}
+	if t.Turn != 0 {
+		b = codec.AppendUint(b, t.Turn)
 	}
 	if t.Post != nil {
 		return t.Post.Append(b)
@@ -281,6 +292,9 @@ func ReadTransaction(r *codec.Reader) Transaction {
 	t.Steps = make([]Step, count())
 	for i := range t.Steps {
 		t.Steps[i] = readStep(r)
+	}
+	if bits&hasTurn != 0 {
+		t.Turn = codec.Uint[Turn](r)
 	}
 	if bits&hasPost != 0 {
 		t.Post = new(ReadPost(r))

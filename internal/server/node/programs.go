@@ -24,7 +24,7 @@ func (h *storeHost) newRunner() *program.Runner {
 
 func (n programNode) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
 	req.Options.Flags |= wire.Raw
-	n.betweenRanges.Start(req, timeout, done)
+	n.routerFor(req.Op).Start(req, timeout, done)
 }
 
 func (n programNode) Guess(key []byte, fromDisk bool) (value []byte, found, known bool) {

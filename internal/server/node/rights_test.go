@@ -24,7 +24,7 @@ func TestEveryOpIsJudgedByItsKeys(t *testing.T) {
 		wire.Put, wire.Delete, wire.DeleteIfPresent, wire.PutIfAbsent, wire.PutIfPresent, wire.CompareAndSet,
 		wire.Increment, wire.CompareAndDelete, wire.Append, wire.Expire,
 	}
-	barred := []wire.Op{wire.SetGate, wire.Prepare, wire.Decide, wire.Resolve, wire.Ask, wire.Evaluate, wire.Merge, wire.Weigh}
+	barred := []wire.Op{wire.SetGate, wire.Prepare, wire.Decide, wire.Resolve, wire.Ask, wire.Evaluate, wire.Merge, wire.Weigh, wire.Claim, wire.EndTurn}
 	listed := slices.Concat(reads, writes, barred, []wire.Op{wire.Scan, wire.Commit})
 	own := wire.Step{Op: wire.Put, Key: []byte("own/2")}
 	for op := range wire.OptionsBit {

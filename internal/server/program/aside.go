@@ -23,13 +23,45 @@ func (slowKey) Error() string { return "a key is slow to read" }
 
 var errHandedBack = errors.New("a range that it needs has only just answered")
 
+// reach reports whether all of t lies in home. If not, each of its other ranges must have answered a read, since the
+// queue will wait for the Commit. A run has read nothing of those that it only writes or watches.
+func (k *Keys) reach(t *wire.Transaction, home ranges.Span) (near bool, err error) {
+	var unheard map[ranges.Span][]byte // A key of each such range, or nil once it is known to have answered.
+	var span ranges.Span
+	for key := range t.Keys() {
+		if home.Contains(key) {
+			continue
+		} else if unheard == nil {
+			unheard, span = map[ranges.Span][]byte{}, k.runner.node.SpanOf(key)
+		} else if !span.Contains(key) {
+			span = k.runner.node.SpanOf(key)
+		}
+		if _, read := k.view[string(key)]; read {
+			unheard[span] = nil
+		} else if _, met := unheard[span]; !met {
+			unheard[span] = key
+		}
+	}
+	var looks []wire.Request
+	for _, key := range unheard {
+		if key != nil {
+			looks = append(looks, lookAt(key))
+		}
+	}
+	_, err = k.read(looks...)
+	return unheard == nil, err
+}
+
+func lookAt(key []byte) wire.Request {
+	return wire.Request{Op: wire.Get, Key: key, Options: wire.Options{Flags: wire.KeysOnly}}
+}
+
 // setAside has j wait outside its queue until key can be read, and then hands it back. Only its sender knows whether
 // its client still waits, or has sent it again as a new command.
 func (r *Runner) setAside(j *job, key []byte) {
 	span := r.node.SpanOf(key)
 	r.countAside(span, +1)
-	look := wire.Request{Op: wire.Get, Key: key, Options: wire.Options{Flags: wire.KeysOnly}}
-	r.node.Start(look, max(j.until.Sub(clock.Now()), 1), func(_ wire.Response, err error) {
+	r.node.Start(lookAt(key), max(j.until.Sub(clock.Now()), 1), func(_ wire.Response, err error) {
 		r.countAside(span, -1)
 		if err == nil {
 			r.expect(j, span)

@@ -28,7 +28,7 @@ func (k *Keys) guess(key []byte, alone bool) (known bool, _ error) {
 		return false, nil
 	}
 	k.guessed = true
-	if err := k.Reserve(valueCopies * len(value)); err != nil {
+	if err := k.reserveForView(value); err != nil {
 		return false, err
 	}
 	k.view[string(key)] = state{Held: statemachine.Held{Value: value, Found: found}, guessed: true}

@@ -5,7 +5,7 @@
 // So it applies once however it is retried, and no follower runs any code. If a condition fails, the program runs again.
 //
 // The programs that wait for one first key run in order, each on what the last has left, and commit together.
-// One that loses a race to change another key goes on to wait for that one, unless it would leave behind some that do not use it.
+// If one loses a race, they claim the keys that they use, and so take turns with their rivals. See turn.go.
 // The caller supplies the Interpreter, and a Node.
 package program
 
@@ -25,11 +25,15 @@ type Program struct {
 	// If one of these does not hold, the program changes nothing, and its reply is Otherwise.
 	Conditions []wire.Condition
 	Otherwise  []byte
+
+	// OnlyReads has it wait apart from the programs that change its first key, and take turns with those as a whole.
+	OnlyReads bool
 }
 
 // Request returns the one that has p run.
 func (p *Program) Request() wire.Request {
-	b := codec.AppendCount((&wire.Transaction{Conditions: p.Conditions}).Append(nil), len(p.Keys))
+	head := wire.Transaction{Conditions: p.Conditions, Lenient: p.OnlyReads} // A node that does not know that flag passes over it here.
+	b := codec.AppendCount(head.Append(nil), len(p.Keys))
 	for _, key := range p.Keys {
 		b = codec.AppendBytes(b, key)
 	}
@@ -42,7 +46,8 @@ func (p *Program) Request() wire.Request {
 
 func decode(b []byte) (Program, error) {
 	r := codec.NewReader(b)
-	p := Program{Conditions: wire.ReadTransaction(r).Conditions}
+	head := wire.ReadTransaction(r)
+	p := Program{Conditions: head.Conditions, OnlyReads: head.Lenient}
 	count := r.Count()
 	if count > wire.MaxTransactionItems {
 		return p, errors.New("the program has too many keys")

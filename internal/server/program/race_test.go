@@ -11,12 +11,13 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 const commitTakes = 20 * time.Millisecond
 
-// A totalNode holds one value, whatever the key.
+// A totalNode holds one value, whatever the key. Its cluster has no claims yet: see before.go.
 type totalNode struct {
 	slowNode
 
@@ -24,6 +25,8 @@ type totalNode struct {
 	total   []byte
 	commits int
 }
+
+func (*totalNode) ClusterVersion() version.Version { return version.Previous }
 
 func (n *totalNode) Start(_ wire.Request, _ time.Duration, done func(wire.Response, error)) {
 	n.mu.Lock()

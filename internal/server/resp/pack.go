@@ -30,6 +30,9 @@ const (
 
 	// A pack of programs gives up once it has lost so many races. By itself each would wait in the queue of its own key, and need not race.
 	maxRacesOfPack = 2
+
+	// It also does once it has scouted so often. Then each of its reads depends on the last, and they would not fit one deadline.
+	maxScoutingsOfPack = 3
 )
 
 // A pack is the commands that the reader has yet to submit.

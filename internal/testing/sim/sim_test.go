@@ -30,6 +30,7 @@ var (
 	fullDrift  = flag.Bool("full-drift", false, "the seed is one of TestLeasesAndExpiryAtFullDrift")
 	underLoad  = flag.String("load", "", "the seed is one of this scene of TestLoad")
 	withPosts  = flag.Bool("posts", false, "the seed is one of TestPosts")
+	withClaims = flag.Bool("claims", false, "the seed is one of TestClaims")
 	withTxns   = flag.Bool("transactions", false, "the seed is one of TestTransactions")
 )
 
@@ -173,7 +174,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours, digest %x\n%s", ran, failed, simulated.Hours(), digest, table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -transactions for one of TestTransactions, -posts for one of TestPosts, -load SCENE for one of TestLoad, or -bad-pages for one of TestBadPages")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, -transactions for one of TestTransactions, -posts for one of TestPosts, -claims for one of TestClaims, -load SCENE for one of TestLoad, or -bad-pages for one of TestBadPages")
 		return
 	}
 	for _, name := range rareStates {
@@ -226,6 +227,8 @@ func TestReplay(t *testing.T) {
 		run = RunWithTransactions
 	} else if *withPosts {
 		run = RunWithPosts
+	} else if *withClaims {
+		run = runWithClaims
 	} else if *underLoad != "" {
 		run = scenes[slices.IndexFunc(scenes, func(s scene) bool { return s.name == *underLoad })].run
 	}

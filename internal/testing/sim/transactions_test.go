@@ -93,12 +93,16 @@ func transacting(way txncheck.Way) func(*script, args) {
 }
 
 // scriptRun sends what one run of a script has come to, as package program does. Runs with the same "id=" are of
-// one request, and "reply=" is this run's. It takes "&" and "first-delayed=".
+// one request, and "reply=" is this run's. It takes "&", "turn=" and "first-delayed=".
 func (s *script) scriptRun(a args) {
 	t, done := s.transaction(a), false
 	key := t.Request().Key
 	t.Tentative, t.Steps = true, append([]wire.Step{wire.Echo(key, []byte(a.named["reply"]))}, t.Steps...)
+	if a.named["turn"] != "" {
+		t.Turn = wire.Turn(a.number("turn"))
+	}
 	cl := s.informedClient(key)
+	cl.runsPrograms = true
 	cl.sessions[s.ledger.owner(key).id] = wire.WriteID{Session: wire.SessionID(a.number("id"))}
 	cl.firstDelay = duration(cmp.Or(a.named["first-delayed"], "0"))
 	cl.do(t.Request(), answerWithin, func(resp wire.Response) {

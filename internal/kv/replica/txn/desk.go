@@ -7,7 +7,8 @@
 //	retry.go        a Commit that comes again while it is being carried out
 //	resolver.go     how the decision reaches every intent, whoever dies meanwhile
 //	relay.go        how what a transaction publishes reaches the log of messages
-//	waiting.go      calls that meet a locked key; reserve.go keeps keys for a script's next try
+//	waiting.go      calls that meet a locked key
+//	claim.go        turns on keys that programs race for; reserve.go stands in for those until version.Claims
 //	watch.go        whether a key has changed, without a version in the data; lookback.go, under an earlier leader
 //
 // It promises that a Commit is answered exactly once, that a refused one never applies, and that no calls wait for each
@@ -89,6 +90,7 @@ type Shared struct {
 	Bytes    atomic.Int64 // What the intent.Tables of the node's replicas hold in memory.
 
 	weighed, unweighed openWeight
+	claimed            atomic.Int64 // The bytes of its leaders' intent.Claims.
 }
 
 // A Desk does that work for one term. A leader needs none until it has to do with a transaction.
@@ -98,6 +100,7 @@ type Desk struct {
 	resolver    resolver
 	relay       relay
 	waiting     waiting
+	turns       turns
 	reviewAt    clock.Time
 }
 
@@ -122,8 +125,9 @@ func NewDesk(l *view.Leader, host Host, node *Shared) *Desk {
 	d := &Desk{office: office{Leader: l, host: host, node: node}}
 	d.resolver = resolver{office: &d.office}
 	d.relay = relay{office: &d.office, resolver: &d.resolver}
-	d.coordinator = coordinator{office: &d.office, resolver: &d.resolver, waiting: &d.waiting, open: map[uint64]*attempt{}, absent: absentees{}, runs: map[wire.WriteID]*run{}}
-	d.waiting = waiting{office: &d.office, resolver: &d.resolver, reserved: map[string]reservation{}, looks: map[look]bool{}}
+	d.turns = turns{office: &d.office, writes: map[string]clock.Time{}}
+	d.coordinator = coordinator{office: &d.office, resolver: &d.resolver, waiting: &d.waiting, turns: &d.turns, open: map[uint64]*attempt{}, absent: absentees{}, runs: map[wire.WriteID]*run{}}
+	d.waiting = waiting{office: &d.office, resolver: &d.resolver, turns: &d.turns, reserved: map[string]reservation{}, looks: map[look]bool{}}
 	return d
 }
 
@@ -136,6 +140,8 @@ func (d *Desk) TakesWrite(c Call) bool {
 		d.host.Answer(c, wire.Response{Code: wire.Invalid, Detail: "a store runs no programs"})
 	case wire.Weigh:
 		d.answerWeigh(c)
+	case wire.Claim, wire.EndTurn:
+		d.turns.take(c)
 	case wire.Ask:
 		d.host.Answer(c, d.coordinator.answer(c.Req))
 	default:
@@ -181,7 +187,9 @@ func (d *Desk) Drive() (queued []Call) {
 		d.Due(d.reviewAt)
 	}
 	d.relay.drive()
+	d.turns.expire()
 	d.waiting.drive()
+	d.turns.drive()
 	queued, d.queued = d.queued, nil
 	return queued
 }
@@ -191,6 +199,7 @@ func (d *Desk) Close() []Call {
 	d.closed = true
 	d.coordinator.close()
 	d.waiting.release()
+	d.turns.close()
 	d.node.Stuck.set(d.Range(), nil)
 	for _, w := range d.waiting.waiters {
 		d.queued = append(d.queued, w.Call)

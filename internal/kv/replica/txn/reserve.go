@@ -6,10 +6,13 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/statemachine/intent"
 )
 
+// This file serves only until version.Claims, when claim.go takes its place.
+//
 // A tentative transaction runs again if a key that it has read has changed, and a busy key would always have changed again by then.
 // So a range keeps such keys for the next try. That only decides whose turn it is, and nothing relies on it.
 
@@ -34,6 +37,9 @@ func runsAgain(t *wire.Transaction, place uint32) bool {
 }
 
 func (w *waiting) reserve(tested []wire.Condition, home ranges.RangeID) {
+	if w.Settings.ClusterVersion >= version.Claims {
+		return
+	}
 	for _, c := range tested {
 		if _, taken := w.reserved[string(c.Key)]; !taken && len(w.reserved) < maxWaiters && !mutant.On("failed-run-reserves-nothing") {
 			w.reserved[string(c.Key)] = reservation{home, w.Now().Add(reserveFor)}

@@ -35,6 +35,7 @@ func (co *coordinator) finish(r *run, resp wire.Response) {
 	if id := r.call.Req.ID; co.runs[id] == r {
 		delete(co.runs, id)
 	}
+	co.endTurn(r)
 	co.host.Answer(r.call, resp)
 	if resp.Code != wire.OK && resp.Code != wire.No && resp.Code != wire.Locked {
 		resp = refusal(underWayDetail)

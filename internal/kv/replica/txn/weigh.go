@@ -177,8 +177,10 @@ func (o *openWeight) admit(c *Call, weight, limit int64) bool {
 	return true
 }
 
-// OpenBytes returns the weight of the node's unanswered Commits. The simulator checks that it returns to zero.
-func (s *Shared) OpenBytes() int64 { return s.weighed.bytes.Load() + s.unweighed.bytes.Load() }
+// OpenBytes returns the weight of the node's unanswered Commits, and of its claims. The simulator checks that it returns to zero.
+func (s *Shared) OpenBytes() int64 {
+	return s.weighed.bytes.Load() + s.unweighed.bytes.Load() + s.claimed.Load()
+}
 
 // answerWeigh answers a wire.Weigh. It needs no lease, since an old length changes no data.
 func (o *office) answerWeigh(c Call) {

@@ -98,6 +98,7 @@ const (
 	Stuck                   // It has had it for so long that waiting is of no use.
 	TooLong                 // The steps read more than wire.MaxOutcomeBytes.
 	Failed                  // The condition at Place does not hold.
+	Claimed                 // It would change a key that another turn has claimed. Only a leader says so, without its log.
 )
 
 // MaxOutcomeBytes is wire.MaxOutcomeBytes with what the encoding adds.
