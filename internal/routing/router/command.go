@@ -25,6 +25,10 @@ type Command struct {
 	// Timeout is how long it had until its Deadline at first.
 	Timeout time.Duration
 
+	// GivesWay is for a write that its caller can make in smaller parts. Unless it may have applied, an attempt has only half of
+	// the time that is left, so that its answer comes even in an overload, and a refusal for others' sake ends it with ErrGaveWay.
+	GivesWay bool
+
 	// Party is as for StartFor.
 	Party admission.Party
 

@@ -74,6 +74,27 @@ func TestACommandAppliesOnceThroughRefusalsLostAnswersElectionsAndSplits(t *test
 	})
 }
 
+// Each refusal takes all of its attempt's time, and more than a quarter of a command's to come back.
+func TestACommandThatGivesWayEndsAsRefusedInAnOverload(t *testing.T) {
+	for _, code := range []wire.Code{wire.Locked, wire.Overloaded, wire.Expired} {
+		bubble.Test(t, func(t *testing.T) {
+			c, r := start(t, 3)
+			mustDo(t, r, increment("k"))
+			c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+				time.AfterFunc(call.Request.Deadline.Sub(clock.Now())+time.Second, func() { call.Reply(wire.Response{Code: code}) })
+				return true
+			})
+			ended := make(chan error, 1)
+			cmd := command(increment("k"), 2500*time.Millisecond, func(_ wire.Response, err error) { ended <- err })
+			cmd.GivesWay = true
+			r.Push(cmd, clock.Now())
+			if err := <-ended; !errors.Is(err, ErrNotApplied) || !errors.Is(err, ErrGaveWay) {
+				t.Errorf("after %v it ended with %v", code, err)
+			}
+		})
+	}
+}
+
 // Were it an error that is safe to retry, a Redis client would send it for ever.
 func TestACommandThatItsLeaderFindsInvalidGetsThatAnswer(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -21,6 +21,7 @@ var (
 var (
 	ErrClosed     = errors.New("the client is closed")
 	ErrOverloaded = errors.New("too many requests are outstanding")
+	ErrGaveWay    = errors.New("it has given way to other requests")
 )
 
 var (

@@ -3,11 +3,13 @@ package resp
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/routing/together"
 )
 
@@ -20,7 +22,8 @@ type atom struct {
 	from    sender     // If that is a plain read of a collection.
 	watches []*watch   // Those that a WATCH begins.
 
-	packed []*command // The commands that it carries out together. See pack.
+	packed  []*command // The commands that it carries out together. See pack.
+	gaveWay bool       // Its router has ended it for others' sake.
 
 	publishes  bool // It is a PUBLISH, whose key no client may name.
 	mayPublish bool // It is a program with that, or with a script.
@@ -157,6 +160,7 @@ func (p *pipeline) dealPrefix(c *command, distinct []wire.Outcome, places []int)
 
 // receiveAtom takes the answer to an atom's part.
 func (p *pipeline) receiveAtom(c *command, r *wire.Response, err error) {
+	c.atom.gaveWay = errors.Is(err, router.ErrGaveWay)
 	switch {
 	case !c.note(r, err) || !p.makeRoom(c, min(len(r.Value), maxReplyBytes)):
 	case c.shape == ofProgram:

@@ -181,6 +181,23 @@ func TestAKeyThatOthersAreUsingIsLockedByNoPack(t *testing.T) {
 	}
 }
 
+func TestAPackThatGivesWayIsSentOneByOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		open(t, func(d *frontend) { d.Backend = crowdedOut{d.fake} }).dial().script("INCR a => 1\nINCR b => 1\nINCR a => 2\nHSET h f v => 1")
+	})
+}
+
+// A crowdedOut Backend has every command give way that may.
+type crowdedOut struct{ *fake }
+
+func (b crowdedOut) Push(cmd *router.Command, now clock.Time) {
+	if cmd.GivesWay {
+		cmd.Refuse(router.ErrGaveWay)
+	} else {
+		b.fake.Push(cmd, now)
+	}
+}
+
 // Each run of the pack finds that another client has changed one of its keys.
 func TestAPackThatKeepsLosingRacesIsSentOneByOne(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

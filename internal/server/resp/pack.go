@@ -12,7 +12,7 @@ import (
 
 // One after another, each of a pipeline's commands would wait for the commit of the last. So those that have come together take
 // one turn, and one instant: plain reads as a together.Read, other commands on strings as a transaction, and any with a program as a program.
-// They share its TRYAGAIN or UNKNOWN. If it fails in any other way it changes nothing, and they are sent one by one.
+// They share its TRYAGAIN or UNKNOWN. If it gives way to others, or fails in any other way, it changes nothing, and they are sent one by one.
 // Nothing waits in a pack for more input. See journal/decisions/one-order-for-a-connection.md.
 
 const (
@@ -231,7 +231,7 @@ func (c *conn) sendTogether(k *pack) (answered int) {
 		return 0
 	}
 	if all.parts != nil {
-		all.held = len(all.parts[0].Value)
+		all.held, all.parts[0].GivesWay = len(all.parts[0].Value), true
 		p.reserve(all.held, false)
 	}
 	p.submit(all)
@@ -274,7 +274,7 @@ func (c *command) isPack() bool { return c.atom != nil && c.atom.packed != nil }
 
 // unpack follows the end of a pack. It leaves packed with the members that are to have their replies, and takes over what those hold.
 func (c *command) unpack() {
-	shared := c.undecided() || c.failed == tryAgain && (c.why != noMemory || c.op.Writes())
+	shared := c.undecided() || c.failed == tryAgain && !c.atom.gaveWay && (c.why != noMemory || c.op.Writes())
 	if !shared && (c.failed != "" || c.shape == ofProgram && c.text == nil) {
 		c.failed, c.atom.packed = "", c.atom.packed[:0]
 	}
