@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 )
@@ -133,6 +134,25 @@ func OwnerOf(key []byte) (owner []byte, id uint64, isPage bool) {
 	}
 	n := len(key) - PageSuffixBytes
 	return key[:n:n], binary.BigEndian.Uint64(key[n+len(pageTag):]), true
+}
+
+// DividedBy reports whether a bound between ranges may lie within a collection. If it is one of its pages, or is cut from the key
+// of one, that is the owner. Any other such bound is a client's key that would sort between a head and its pages.
+func DividedBy(bound string) (owner []byte, may bool) {
+	if i := strings.LastIndex(bound, pageTag); i >= 0 {
+		if bound[:i] == pageTag {
+			return nil, false
+		}
+		return []byte(bound[:i]), true
+	}
+	for i := range len(bound) {
+		if rest := bound[i:]; len(rest) > 1 && strings.HasPrefix(pageTag, rest) {
+			return []byte(bound[:i]), true
+		} else if rest < pageTag {
+			may = true
+		}
+	}
+	return nil, may
 }
 
 // MessageKey returns a key of the log of published messages. Those are hidden as pages are, but have no head, and are never garbage. See package messages.

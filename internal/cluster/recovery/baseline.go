@@ -67,6 +67,9 @@ func (s *diagnosis) noteBaseline(id ranges.RangeID, command statemachine.Command
 		base.Baseline = c
 	case statemachine.Origin:
 		base.Records, base.IsOrigin, base.OmitsLocks = c.Records, true, c.OmitsLocks
+	case statemachine.Split:
+		s.laterBounds = append(s.laterBounds, c.Keys...)
+		return nil
 	case statemachine.Seal:
 		if !slices.Contains(s.seals[id], c) {
 			s.seals = with(s.seals, id, append(s.seals[id], c))
@@ -78,7 +81,7 @@ func (s *diagnosis) noteBaseline(id ranges.RangeID, command statemachine.Command
 	state, err := statemachine.Load(engine.Home{Range: id}, base.Records)
 	if err == nil {
 		base.Desc, base.Applied = state.Desc, state.Applied
-		s.baselines = append(s.baselines, base)
+		s.baselines, s.laterBounds = append(s.baselines, base), append(s.laterBounds, base.Desc.Span.Start, base.Desc.Span.End)
 	}
 	return err
 }

@@ -127,8 +127,16 @@ func (o *Own) UncommittedChanges(entries []*raftpb.Entry) (at []ranges.Index) {
 	if len(entries) == 0 || ranges.Index(entries[0].GetIndex()) > o.Log.Last()+1 {
 		return nil
 	}
+	return o.changesBefore(ranges.Index(entries[0].GetIndex()), entries)
+}
+
+// PendingChanges returns where the log has changes of membership beyond Commit.
+func (o *Own) PendingChanges() []ranges.Index { return o.changesBefore(o.Log.Last()+1, nil) }
+
+// changesBefore looks at the log up to hi, and then at entries.
+func (o *Own) changesBefore(hi ranges.Index, entries []*raftpb.Entry) (at []ranges.Index) {
 	var onDisk, inMemory []*raftpb.Entry
-	lo, hi := max(o.Commit, o.Log.Truncated())+1, ranges.Index(entries[0].GetIndex())
+	lo := max(o.Commit, o.Log.Truncated()) + 1
 	if lo < hi {
 		if fetch := o.Log.Fetch(lo, hi, math.MaxUint64); fetch != nil {
 			onDisk = o.Log.Outlines(fetch)
