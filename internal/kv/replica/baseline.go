@@ -16,7 +16,6 @@ type baseline struct {
 	passed bool         // The term has had a write.
 	queued bool         // HashBaseline is yet to be called, or to end.
 	at     ranges.Index // Of the latest that it has begun.
-	origin ranges.Index // Of the Origin that this leader has proposed.
 	taken  []byte       // The entry that waits to be proposed.
 
 	// Before version.Seals, the range is read as it was before its first write.
@@ -38,16 +37,10 @@ func (b *baseline) begin(r *Replica) {
 	switch origin, first := r.State.Origin(); {
 	case !first:
 	case r.Settings.ClusterVersion >= version.Seals:
-		b.origin = r.propose(origin.Encode())
+		r.propose(origin.Encode())
 	case !origin.OmitsLocks:
 		b.records, b.decoder, b.data = origin.Records, r.State.Decoder(), viewOf(r)
 	}
-}
-
-// holdsWrites reports whether the range's first write still waits for its Seal.
-func (b *baseline) holdsWrites(r *Replica) bool {
-	b.begin(r)
-	return r.State.Applied < b.origin || r.State.Unsealed() != 0
 }
 
 func viewOf(r *Replica) engine.View {
