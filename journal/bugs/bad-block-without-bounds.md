@@ -1,6 +1,6 @@
 # A bad block still stops its neighbour in an old table, or at a long bound
 
-Closed as a limit. An independent review upheld the proof for old tables. For long bounds there is none, and two designs were too dear. Both cases lie within the promise that damage costs at worst the replicas that share its file.
+Closed as a limit. An independent review upheld the proof for old tables. For long bounds there is none, and two designs were too dear, so that is [an open bug](bad-block-costs-a-neighbour-at-a-long-bound.md). Both cases lie within the promise that damage costs at worst the replicas that share its file.
 
 **Mended once the scrub has passed, and for nearly all long bounds. Otherwise the neighbour is still given up, but [a recovery gets its keys back](recover-loses-the-block-before.md).**
 

@@ -56,7 +56,7 @@ Those marked † are of `TestTransactions`.
 So five need a starved node, and the rest two faults together. A script with only the clog, the slow clock and a cut link did not repeat the last. No election was changed for any of them.
 
 **At `e3d92e38`,** two seeds of the gate failed, and went unseen again after an unrelated change. Neither was fixed.
-In 500000000006 of `TestDisasters`, a range's leader was destroyed, its newest voter lost its data but not its log, and the third had missed the move that added that one. It stayed down for 10 s, and a recovery set it aside although it had a majority.
+In 500000000006 of `TestDisasters`, a range's leader was destroyed, its newest voter lost its data but not its log, and the third had missed the move that added that one. It stayed down for 10 s, and a recovery set it aside although it had a majority. That has since been [traced and fixed](sound-replica-never-meets-a-damaged-voter.md).
 Seed 1 of `TestLoad/growth` had a request of 1.4 s with no fault. That befell one seed in 20, as it does 0.4.0. The script `merge_meets_an_old_disk` also failed there, in one draw of 12, and was not traced.
 Seed 25 of `TestTransactions` at `fcbafb2a` had no leader for 6.4 s among starved nodes.
 

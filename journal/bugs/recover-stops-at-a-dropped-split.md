@@ -1,6 +1,6 @@
 # A recovery leaves out a part's log if its parent has dropped the split
 
-Status: fixed, by [a seal that any leader can take](#a-seal-that-any-leader-can-take). What no leader has read stays a limit.
+Status: fixed, by [a seal that any leader can take](#a-seal-that-any-leader-can-take). What no leader has read is [an open bug](recover-omits-an-unsealed-part.md).
 
 **How it shows.** The manual lists it as an exception. The only copy of some keys is from before they split from a range that still works. That range truncates its log before `recover --yes` begins to keep it.
 The part's own logs have all its writes, but the keys get the old copy's values. Their span is listed, and the copy is marked as a leftover.

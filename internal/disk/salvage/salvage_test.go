@@ -250,6 +250,14 @@ func TestABadBlockCostsANeighbourWithABoundCloseToItsKeyOnlyAGap(t *testing.T) {
 	sparesNeighbours(t, layout{key: key, unbounded: true, start: func(r int) string { return strings.TrimSuffix(key(r, 0), "s") }})
 }
 
+func TestABadBlockSparesANeighbourWithABoundCloseToItsKey(t *testing.T) {
+	if knownbug.Expect(t, "bad-block-costs-a-neighbour-at-a-long-bound", "counts as damaged, although each of its keys can be read") {
+		return
+	}
+	key := between("s", strings.Repeat("s", 200))
+	sparesNeighbours(t, layout{key: key, start: func(r int) string { return strings.TrimSuffix(key(r, 0), "s") }})
+}
+
 // A layout is the keys of a table, and its past.
 type layout struct {
 	key           func(r, k int) string

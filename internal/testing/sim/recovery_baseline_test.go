@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // The part's logs have all of its writes, but its parent works, and has dropped the entries that lead to the split.
@@ -164,6 +166,15 @@ func TestARecoveryReplaysFromABaselineOfVersion4(t *testing.T) {
 func TestARecoveryListsAPartThatWasNeverSealed(t *testing.T) {
 	if got := recoverPastADroppedSplit(t, "late-scans by=1h\n").run("get x"); got != "get x: ok old\n" {
 		t.Errorf("want the copy's value: %s", got)
+	}
+}
+
+func TestARecoveryReplaysAPartThatWasNeverSealed(t *testing.T) {
+	if knownbug.Expect(t, "recover-omits-an-unsealed-part", "want the write that its logs have: get x: ok old") {
+		return
+	}
+	if got := recoverPastADroppedSplit(t, "late-scans by=1h\n").run("get x"); got != "get x: ok new\n" {
+		t.Errorf("want the write that its logs have: %s", got)
 	}
 }
 
