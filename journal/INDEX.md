@@ -231,6 +231,7 @@ Written by `go run ./tools/journal`.
 - [A library that times out in a failover applies a write twice, or loses its `WATCH`](bugs/a-resend-after-a-timeout.md)
 - [A tray that is cut short is salvaged again and again](bugs/a-short-tray-is-salvaged-for-ever.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
+- [A bad block costs the replica next to it, at some long bounds](bugs/bad-block-costs-a-neighbour-at-a-long-bound.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
 - [On a full disk, nothing can be taken out of a collection](bugs/full-disk-takes-no-pop.md)
@@ -239,6 +240,7 @@ Written by `go run ./tools/journal`.
 - [Its own garbage gets a small collection cut among its pages](bugs/garbage-cuts-a-small-collection.md)
 - [Garbage outruns its collector, which also never rests](bugs/garbage-outruns-its-collector.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
+- [Keys are late by an outage if one voter lags and another stays away](bugs/lagging-voter-cannot-time-an-outage.md)
 - [Deleting large values that lie among small keys frees nothing](bugs/large-deletes-among-small-keys-free-nothing.md)
 - [Large reads hold up the other clients of a Redis port](bugs/large-reads-hold-up-a-redis-port.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
@@ -253,6 +255,7 @@ Written by `go run ./tools/journal`.
 - [phpredis returns `false` for a failed command that answers with an array](bugs/phpredis-returns-false-for-a-failed-array.md)
 - [A restore of a prefix shows parts of transactions](bugs/prefix-restore-shows-parts.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
+- [`recover` leaves out the surviving log of a range that was never sealed](bugs/recover-omits-an-unsealed-part.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
@@ -703,6 +706,7 @@ Written by `go run ./tools/journal`.
 - [`drover recover` was slow after repeated damage](bugs/recover-is-slow-after-repeated-damage.md)
 - [`recover` loses the sound keys before a bad block](bugs/recover-loses-the-block-before.md)
 - [A recovery dropped the transactions that it replayed, and later writes of their keys](bugs/recover-misreplays-transactions.md)
+- [`recover` named no collection that it had torn](bugs/recover-names-no-torn-collection.md)
 - [`recover` through a node that has been away bars the live survivors, and brings back old data](bugs/recover-on-a-partial-view.md)
 - [`recover` puts new ranges on a removed node](bugs/recover-onto-a-removed-node.md)
 - [`recover` overlooks newer nodes that have retired their stores, and brings back old data](bugs/recover-overlooks-retired-survivors.md)
@@ -817,6 +821,7 @@ Written by `go run ./tools/journal`.
 - [A snapshot that arrived just as a log entry was found damaged crashed the node](bugs/snapshot-over-a-lost-entry-panics.md)
 - [A replica that was receiving a snapshot was elected, and served nothing](bugs/snapshot-receiver-is-elected.md)
 - [A snapshot of the left part replaced the last good copy of the right part](bugs/snapshot-replaces-last-copy-of-a-part.md)
+- [A range with a majority stayed down, and `recover` set it aside](bugs/sound-replica-never-meets-a-damaged-voter.md)
 - [A sound store can be set aside behind a leader that runs 0.1.0](bugs/sound-store-behind-an-old-leader.md)
 - [A sound store was set aside if a snapshot or its removal came first](bugs/sound-store-is-replaced.md)
 - [A log that spares quiet ranges grows far past its limit](bugs/spared-log-passes-its-limit.md)
