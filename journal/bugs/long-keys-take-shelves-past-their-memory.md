@@ -14,7 +14,7 @@ A fold holds the tier that it began with and what has spilled since, each save m
 | | Peak MiB, in order; random | MiB that folds wrote | CPU seconds |
 |---|---|---|---|
 | Before | 359; 356 | 290; 391 | 38; 52 |
-| The bound alone | 256; 256 | 1,324; 1,254 | 24; 26 |
+| The bound alone (`37f33a9c`) | 256; 256 | 1,324; 1,254 | 24; 26 |
 | And a fold of such a shelf cuts bases to that bound, or a quarter of their usual size | 262; 259 | 438; 560 | 21; 24 |
 
 The bound alone rewrote a base of 32 MiB for each 5 MiB of keys. The CPU probably fell because the collector had been running all the time.

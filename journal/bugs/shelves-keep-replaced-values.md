@@ -20,6 +20,9 @@ A shelf is folded if that is a quarter of it, 1/16 on a quiet node, or 1/32 on a
 | Survey when the later keys have grown by an eighth | Those 64 deletes would never bring one about |
 | Look up the old value at each write | A read for each write, which is what shelves are there to avoid |
 
+**A wrong guess.** At first a survey kept quiet about what it could not read, since nothing rests on it. `TestShelvesUnderFailedIO` failed: an unreadable file must stop the store as damaged. It now tells, as a fold does.
+That test also failed once at a start, on a table of Pebble's. Its wait for the engine to be idle had left out the release of leftovers, which reads those. It now waits for that too.
+
 **Cost.** Surveys rest 200 times as long as they work, so a busy node gives them 1/200 of a core, and goes round a large store slowly. A quiet or full one gives them a fifth. A shelf that has not been written costs nothing.
 Each survey spills its shelf's buffer, since a fold leaves that out. A quiet node may write 16 bytes for each that it frees.
 

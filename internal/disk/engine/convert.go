@@ -61,6 +61,7 @@ func (s *shelves) awaitsPebble(unreleased bool) bool {
 
 // releaseLeftovers drops what a crash has left in Pebble of the data that shelves no longer need.
 func (s *shelves) releaseLeftovers() {
+	defer s.releasing.Store(false)
 	var needed []interval.Interval
 	for _, span := range s.needed {
 		needed = append(needed, interval.Interval(span))

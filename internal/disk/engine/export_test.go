@@ -64,7 +64,7 @@ func (db *DB) shelving() bool {
 	s := db.shelves
 	if s == nil {
 		return false
-	} else if s.store.Busy() || len(s.checkpointDue) > 0 || !s.saving.TryLock() {
+	} else if s.releasing.Load() || s.store.Busy() || len(s.checkpointDue) > 0 || !s.saving.TryLock() {
 		return true
 	}
 	s.saving.Unlock()

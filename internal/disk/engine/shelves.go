@@ -50,6 +50,7 @@ type shelves struct {
 
 	described   <-chan struct{}           // Closed once a new store's description is durable. Nil for any other.
 	needed      []ranges.Span             // What the store needed of Pebble's data when it opened.
+	releasing   atomic.Bool               // Until releaseLeftovers has ended.
 	movedAt     atomic.Pointer[time.Time] // Of the last drop or stage.
 	quiet       atomic.Bool               // Next to nothing was written between the last two looks.
 	liveBytes   atomic.Int64
@@ -160,7 +161,6 @@ func (s *shelves) options() shelf.Options {
 		Dir: db.dir, MemoryBytes: max((o.MemoryBytes+o.RowCacheBytes)/2, 4<<20), OpenFiles: o.openFileBudget() / 2, ShelfBytes: min(32<<20, max(o.MemoryBytes/2, 1<<20)),
 		BusyTrayBytes: 8 * o.MemtableBytes(), // As much as Pebble keeps in level 0.
 		Frozen:        frozenData{db}, Remove: s.remove, OnTrouble: s.troubled, TroublePause: 10 * retryPause, OnCheckpointWanted: s.checkpointDue.Raise,
-		SurveyGap: roomCheckGap,
 	}
 	if reserve := o.Room().Reserve; reserve > 0 {
 		options.ShelfBytes = min(options.ShelfBytes, max(reserve/8, 1<<20)) // A fold must fit in a part of it.
@@ -194,6 +194,7 @@ func (s *shelves) start() {
 	db.workers.Go(func() { <-db.stopped; cancel() })
 	db.workers.Go(func() { s.store.Run(ctx) })
 	db.workers.Go(s.keepCheckpoints)
+	s.releasing.Store(true)
 	db.workers.Go(s.releaseLeftovers)
 }
 

@@ -119,7 +119,7 @@ func (s *Store) Run(ctx context.Context) {
 
 // Busy reports whether Run has work at hand.
 func (s *Store) Busy() bool {
-	if !s.tidying.TryLock() {
+	if s.surveying.Load() || !s.tidying.TryLock() {
 		return true
 	}
 	defer s.tidying.Unlock()

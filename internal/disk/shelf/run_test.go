@@ -121,7 +121,7 @@ func TestRunOutlastsAnOutageAndThenRests(t *testing.T) {
 func TestReadersBesideEverythingElse(t *testing.T) {
 	t.Parallel()
 	const groups, keys = 20, 600
-	opts := Options{Dir: t.TempDir(), ShelfBytes: 16 << 10, SpillBytes: 512, Columns: 3, MemoryBytes: 32 << 10, OpenFiles: 4, OnTrouble: func(err error) { t.Error(err) }}
+	opts := Options{Dir: t.TempDir(), ShelfBytes: 16 << 10, SpillBytes: 512, Columns: 3, MemoryBytes: 32 << 10, OpenFiles: 4, SurveyGap: time.Millisecond, OnTrouble: func(err error) { t.Error(err) }}
 	onBoth := func(name string, opts Options, batches uint64) {
 		t.Run(name, func(t *testing.T) {
 			description := map[string][]byte{}

@@ -50,6 +50,7 @@ type Store struct {
 	order       []entry
 
 	tidying     sync.Mutex
+	surveying   atomic.Bool
 	choreWanted wake.Signal
 	trim        atomic.Pointer[ranges.Span] // The last that a scan has suggested.
 	stats       atomic.Pointer[Stats]

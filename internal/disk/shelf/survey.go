@@ -34,14 +34,18 @@ func (s *Store) surveyFor(ctx context.Context) {
 }
 
 // survey measures the first shelf from a key on that has been written since its last survey, and returns where to go on.
-// Nothing rests on its reads, so it leaves damage to whoever needs those keys, or to the scrub.
+// What it cannot read is trouble, as for a fold. It does not try again until the shelf is next written.
 func (s *Store) survey(from string) (next string, more bool) {
+	s.surveying.Store(true)
+	defer s.surveying.Store(false)
 	h, p := s.beginSurvey(from)
 	if h == nil {
 		return "", false
 	}
 	defer p.eachFile((*file).unpin)
-	if shrinkage, err := s.shrinkageOf(p); err == nil {
+	if shrinkage, err := s.shrinkageOf(p); err != nil {
+		s.opts.OnTrouble(err)
+	} else {
 		_ = s.change(func() error { // Whoever writes next meets the error.
 			if now, _ := s.shelves.Get(p.span.Start); now == h && shrinkage != h.shrinkage {
 				s.amend(h, func() { h.shrinkage = shrinkage })

@@ -1,6 +1,10 @@
 package shelf
 
-import "testing"
+import (
+	"errors"
+	"syscall"
+	"testing"
+)
 
 func (r *rig) surveyAll() {
 	for from, more := "", true; more; {
@@ -72,5 +76,21 @@ func TestASurveyFoldsNothingThatHasNotShrunk(t *testing.T) {
 	r.surveyAll()
 	if stats := r.Stats(); stats.Folds > 0 || stats.ShrunkBytes > 0 || *reads > 0 {
 		t.Fatalf("a second survey made %d reads: %+v", *reads, stats)
+	}
+}
+
+func TestASurveyTellsOfWhatItCannotRead(t *testing.T) {
+	t.Parallel()
+	var troubles error
+	opts := roomy
+	opts.OnTrouble = func(err error) { troubles = errors.Join(troubles, err) }
+	r := newRig(t, opts)
+	r.stage(0, 10, 10)
+	r.write(r.pair(1, 1))
+	r.checkpoint()
+	r.disk.before = func(operation) error { return syscall.EIO }
+	r.surveyAll()
+	if !errors.Is(troubles, syscall.EIO) {
+		t.Fatal(troubles)
 	}
 }
