@@ -40,6 +40,23 @@ func TestAConversionOnADiskThatIsCloseToFullWaitsForPebble(t *testing.T) {
 	Expect(t, "spans that were copied before the last was released", early.Load(), 0)
 }
 
+func TestNoCompactionCopiesValuesThatAreAboutToBeConverted(t *testing.T) {
+	fs, resumed := vfs.NewMem(), make(chan struct{})
+	db := open(t, fs)
+	CommitStage(t, db, 2, "a="+SeparatedValue)
+	Must(t, db.Close())
+	db = openAs(t, Hooked(fs, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".blob") {
+			<-resumed
+		}
+		return nil
+	}), engine.OnPebble, true)
+	copies := db.CompactionsCopyValues()
+	close(resumed)
+	Expect(t, "values are copied meanwhile", copies, false)
+	Eventually(t, "the conversion ends", func() bool { return db.Metrics().Shelves.FrozenBytes == 0 && db.CompactionsCopyValues() })
+}
+
 func TestHealthShowsThatFoldsAreBehind(t *testing.T) {
 	resumed := make(chan struct{})
 	db := openAs(t, Hooked(vfs.NewMem(), func(op errorfs.Op) error {

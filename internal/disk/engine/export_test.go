@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"sync"
@@ -170,4 +171,9 @@ func (db *DB) PebbleHasNoData() bool {
 	none := true
 	err := frozenData{db}.Scan(ranges.Span(interval.All), false, func(_, _ []byte) bool { none = false; return false })
 	return none && err == nil
+}
+
+// CompactionsCopyValues reports whether a compaction that began now could write separated values again.
+func (db *DB) CompactionsCopyValues() bool {
+	return db.valueSeparationPolicy().MaxBlobReferenceDepth < math.MaxInt32
 }

@@ -87,6 +87,9 @@ func (db *DB) valueSeparationPolicy() pebble.ValueSeparationPolicy {
 	case !db.blobsSound.Load():
 		// Pebble panics if a compaction or a rewrite reads a blob file that is missing.
 		policy.MaxBlobReferenceDepth, policy.TargetGarbageRatio = math.MaxInt32, 1
+	case db.converting.Load():
+		// These values are all about to go. To put them in order, one compaction would copy hundreds of MB before it freed any.
+		policy.MaxBlobReferenceDepth = math.MaxInt32
 	case db.stagedCompactions.running.Load() > 0 && room.Free > room.Margin: // Copies need room.
 		policy.MaxBlobReferenceDepth = 0
 	}

@@ -276,6 +276,7 @@ func (s *shelves) setMood() {
 
 func (s *shelves) noteSize() shelf.Stats {
 	stats := s.store.Stats()
+	s.db.converting.Store(stats.FrozenBytes > 0)
 	s.liveBytes.Store(stats.BaseBytes - stats.FrozenBytes + stats.TrayBytes)
 	return stats
 }
