@@ -9,7 +9,7 @@ The keys get the old copy's values. Their span is listed, and the copy is marked
 
 **Cause.** Only a hash of the range's data can show that its log follows from that copy, and none has been taken yet.
 
-**What was tried.** The range's first write waited for its seal (the commit "Try holding a new range's first write until it is sealed"). A node reads its new ranges one after another. In the simulator, a range was split into eight new ones, and each was written:
+**What was tried.** The range's first write waited for its seal (`b54e77a3`). A node reads its new ranges one after another. In the simulator, a range was split into eight new ones, and each was written:
 
 | A read of one range takes | Writes go ahead | Writes wait |
 |---|---|---|
