@@ -21,6 +21,7 @@ The bound alone rewrote a base of 32 MiB for each 5 MiB of keys. The CPU probabl
 Not tried: leaving a large tier unmerged at a save, which would have each next get load it again, and smaller shelves for all data on a small node, which would cost large values too.
 
 **Cost.** Folds write half as much again for such data on a node of 256 MiB. With keys of 20 bytes and values of 1,000 nothing changed: 876 and 867 MiB folded, in 26.6 and 25.1 s of CPU.
+A node of 1 GiB that took 300 MiB of the long keys folded 419 MiB before and 507 after, in 31.7 and 18.4 s of CPU, the second on a machine that was less crowded.
 From about 3 GiB of memory on, the old rule makes a shelf due first.
 
 **Test.** `TestTheKeysOfOneShelfTakeLittleOfTheMemory`.
