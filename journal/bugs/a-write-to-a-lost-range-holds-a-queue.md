@@ -16,4 +16,4 @@ Status: fixed.
 
 **What is left.** A range that is lost between that read and the Commit holds the queue once, for up to 2 s. One that answers reads and cannot commit does so each time. That was not run.
 
-**Test.** `TestAWriteToALostRangeHoldsUpNoQueue`.
+**Test.** `TestAWriteToALostRangeHoldsUpNoQueue`. In three runs of the tester's script `RPUSH` succeeded 482 to 515 times, never failed, and took 0.26 s at most.

@@ -40,13 +40,38 @@ Three nodes shared three cores of a crowded machine, so counts say more than rat
 
 | Script | 0.5.0 | Now |
 |---|---|---|
+| BullMQ's worker beside delayed adds | 0 of 4,001 | 3,951 of 4,001, as on Redis. In three runs beside two builds, about half of 1,900 |
+| BullMQ with 1,000 due jobs, 5 ms away | 0 of 1,001 | 925 in 65 s, with no error. Beside two builds its script passed its 500 ms six times |
 | A pop of two queues, in the last 12 s | 2 of 64,144 | 1,906 of 2,090 |
 | Commands that read a key with eight writers | 15 of 30 refused | None of 30 |
 | Unions of a set that is being written | 0 of 27 | 30 of 30 |
 | A writer beside 30 whole reads, in 30 s | 14, and 2 failed | 119, and none failed |
 | A pipeline of 128 on a set in several ranges | All refused | None, in 10 to 16 s |
 
-**The price:** rivals for a key get about equal rates. The set's writer got one write for each union.
+BullMQ's trimming of finished jobs by age, across a boundary, completed 5 jobs of 5. That script was our own, with 3,000 jobs, and was not run on 0.5.0.
+
+**Without rivals** nothing is claimed. These are calls a second from 50 connections, in three runs each, by turns with a build from before the change.
+
+| Load | Before | After |
+|---|---|---|
+| `LPUSH` on 100,000 lists | 8,850; 8,114; 8,669 | 7,427; 8,989; 8,173 |
+| `LPUSH` on one list | 7,773; 6,885; 5,961 | 6,152; 5,774; 5,674 |
+| `RPOP` on one list | 7,262; 5,698; 5,785 | 5,381; 6,059; 5,700 |
+
+The medians are 6%, 16% and 1% lower. One build's runs differ by up to 30%, and the builds also differ by other changes of the same hour. So a loss on the busy list is neither shown nor ruled out.
+
+**The price:** rivals for a key get about equal rates, so the one that always won is much slower. The set's writer got one write for each union. These are calls a second, from one run each. A star means that some failed.
+
+| Scripts | Before | After |
+|---|---|---|
+| On one key, on another, and on both | 68*, 3,896, 9* | 892, **589**, 270 |
+| On a key alone, and from three other first keys | 2,496, 26* | **217**, 398 |
+| 30 first keys and one total in another range | 354 | 325 |
+| The same in one range | 996 | 900 |
+| Three keys in all orders | 163 | 321 |
+| Beside `MULTI` and `INCR` | 3*, 13, 120 | 214, 85, 253 |
+
+**A dead node.** A slow script's node was stopped or killed, four times. Others on its key waited for 1.01 s at most, and none of them failed.
 
 ## What is left
 - **The rate across ranges** is one commit at a time for each key, so hundreds of first keys on one total still overload it.

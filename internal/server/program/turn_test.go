@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -40,6 +41,12 @@ func (n *raceNode) ClusterVersion() version.Version { return n.cluster }
 
 func (*raceNode) SpanOf(key []byte) ranges.Span {
 	return ranges.Span{Start: string(key[:1]), End: string(key[0] + 1)}
+}
+
+// settle waits for the calls that are still under way, such as the end of a turn.
+func (n *raceNode) settle() {
+	time.Sleep(3 * time.Second)
+	synctest.Wait()
 }
 
 func isLost(key []byte) bool { return key[0] == 'x' }
@@ -171,7 +178,7 @@ func (n *raceNode) race(t *testing.T, programs ...string) (commits []int, longes
 		})
 	}
 	clients.Wait()
-	time.Sleep(3 * time.Second)
+	n.settle()
 	for _, r := range runners {
 		if r.bytes.Load() != 0 || n.claims.Bytes() != 0 {
 			t.Errorf("%d bytes are still reserved, and %d claimed", r.bytes.Load(), n.claims.Bytes())
@@ -218,7 +225,7 @@ func TestALongRunRenewsItsClaims(t *testing.T) {
 			time.Sleep(time.Duration(keys.RacesLost()) * 1500 * time.Millisecond)
 			return obey(code, keys)
 		}, 1<<20), "+a")
-		time.Sleep(time.Second)
+		n.settle()
 		if resp.Code != wire.OK || n.asks != 5 || n.claims.Bytes() != 0 {
 			t.Errorf("it got %v after %d claims, and has left %d bytes of them", resp.Code, n.asks, n.claims.Bytes())
 		}
@@ -245,7 +252,7 @@ func TestATurnLastsUntilItsFirstProgramHasEnded(t *testing.T) {
 		if resp := call(r, "=a +a2"); resp.Code != wire.OK {
 			t.Errorf("it got %v %q", resp.Code, resp.Detail)
 		}
-		time.Sleep(time.Second)
+		n.settle()
 	})
 }
 
@@ -254,10 +261,11 @@ func TestTurnsShareAKeyThatTheyOnlyRead(t *testing.T) {
 		n := newRaceNode()
 		n.claims.Grant(1, intent.Use{Key: []byte("setting")})
 		time.AfterFunc(50*time.Millisecond, func() { call(NewRunner(n, obey, 1<<20), "+total") })
-		if resp := call(NewRunner(n, obey, 1<<20), "+a +total ?setting 100ms"); resp.Code != wire.OK || n.asks == 0 {
+		resp := call(NewRunner(n, obey, 1<<20), "+a +total ?setting 100ms")
+		n.settle()
+		if resp.Code != wire.OK || n.asks == 0 {
 			t.Errorf("it got %v %q, after %d claims", resp.Code, resp.Detail, n.asks)
 		}
-		time.Sleep(time.Second)
 	})
 }
 
@@ -269,6 +277,7 @@ func TestNothingIsClaimedWithoutARaceOrBeforeTheUpgradeIsFinished(t *testing.T) 
 		r := NewRunner(old, obey, 1<<20)
 		time.AfterFunc(50*time.Millisecond, func() { call(r, "+total") })
 		call(r, "+a ?total 100ms")
+		old.settle()
 		if calm.asks+old.asks != 0 || old.commits != 3 {
 			t.Errorf("they have made %d and %d claims, and the latter %d commits", calm.asks, old.asks, old.commits)
 		}
@@ -310,6 +319,6 @@ func TestAStaleFootprintMakesNoProgramTooLarge(t *testing.T) {
 		if resp := call(NewRunner(n, obey, 1<<20), "+a >f 100ms"); string(resp.Value) != "okvvvvvvvv" {
 			t.Errorf("it got %v %q %q", resp.Code, resp.Detail, resp.Value)
 		}
-		time.Sleep(time.Second)
+		n.settle()
 	})
 }

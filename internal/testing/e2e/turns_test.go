@@ -34,8 +34,9 @@ func TestRivalsForAKeyAllGetTheirTurns(t *testing.T) {
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 			done.Store(true)
+		} else {
+			counted.Add(adds)
 		}
-		counted.Add(adds)
 	}
 	for range 8 {
 		busy.Go(func() {
