@@ -14,4 +14,4 @@ An independent test of the core found the same design's other fault. With 8 rang
 **Found on the way.** A leader's answer that a command is invalid reached Redis clients as `TRYAGAIN`, since a chain could not go on past it. It is now `ERR`.
 
 **Tests.** `TestAConnectionsCommandsTakeEffectInTheOrderSentWhateverTheirKeys`, `TestAReadBehindAWatchComesAfterIt` and `TestAPipelineWaitsOnlyForTheFirstRangeThatIsDown` fail on 0.5.0.
-`drover-lab chaos` now writes six keys in turn, and reads them backwards through another node.
+`drover-lab chaos` now writes six keys in turn, and reads them backwards on another connection. With the old port that found 61 faults in a run of 10 s.

@@ -35,6 +35,17 @@ Thousands of commands a second, through one node of three. All shared four cores
 
 Begun with one range, the three rows of pipelined `SET`s were 55, 96 and 120 on 0.5.0, and 80, 85 and 60 as chosen: such a pack is one entry.
 
+The finished code and 0.5.0 then ran in turn, three times each, with 32 ranges. An `EXEC` counts as its three commands.
+
+| Pipeline | Connections × depth | 0.5.0 | Finished |
+|---|---|---|---|
+| `SET` | 1 × 100 | 25, 32, 30 | 21, 20, 19 |
+| `SET` | 4 × 1,000 | 96, 108, 114 | 35, 36, 32 |
+| `GET` | 1 × 100 | 78, 82, 78 | 56, 46, 51 |
+| `GETSET` | 1 × 100 | 27, 26, 23 | 1.4, 1.4, 1.4 |
+| `RANGE` | 1 × 100 | 26, 28, 26 | 2.3, 2.3, 2.2 |
+| `MULTI`, `SET`, `EXEC` | 1 × 99 | 39, 37, 38 | 4.5, 4.5, 3.8 |
+
 **Why packs.** With few connections they are 4 to 20 times as fast as commands in turn, and that is how data is loaded in bulk. With many connections the two are close, and in turn is ahead where keys are shared.
 
 ## Wrong guesses
@@ -43,8 +54,9 @@ Begun with one range, the three rows of pipelined `SET`s were 55, 96 and 120 on 
 - **That a pack could wait for locks as a transaction does.** In a surge of `drover-lab chaos` packs waited until their deadline, and 500 and 2,973 writes ended as `UNKNOWN` in two runs. A pack now has half of its time, and gives way at the first refusal.
 
 ## What pipelines have lost
-- **Across ranges, a half to four fifths of their rate.** The check of cost counts 3,420 statements for a pipelined `GET`, after 1,949, and 28,900 for a `SET`, after 11,300.
+- **Across ranges, a third to four fifths of their rate.** The check of cost counts 3,420 statements for a pipelined `GET`, after 1,949, and 28,900 for a `SET`, after 11,300.
 - **What is never packed** takes a round trip or a commit each: writes that return the old value, which need [their two steps](../bugs/old-value-finds-no-room.md), `RANGE`s, and `EXEC`s.
+- **In an overload, a pipeline of busy keys takes much longer.** Those of 500 `SET`s in a surge of `drover-lab chaos` took up to 9 s to drain, and about 1 s before. A library with one deadline for a whole pipeline can time out on that.
 - **A range that is down fails all behind it,** on a connection that many callers share too.
 - **A pack is a transaction.** If its first range loses its majority amid the commit, its other keys stay locked until that is back. If its answer is lost and passes 64 KiB against all expectation, it ends as `UNKNOWN`.
 
