@@ -44,3 +44,10 @@ type NodeDelay struct {
 	Node  NodeID
 	Delay time.Duration
 }
+
+// A leader hands its range to a successor only once that has cached it, or has had WarmthLimit to.
+// If that takes long, its Report says AwaitsWarmth in place of why a move is stuck.
+const (
+	WarmthLimit  = 30 * time.Second
+	AwaitsWarmth = "its next leader is caching it"
+)

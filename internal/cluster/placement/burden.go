@@ -81,7 +81,10 @@ func (n *node) passBurden(p *Planner) {
 	var heir *node
 	for _, to := range ri.nodes.all() {
 		stronger := to.weight() == 1 && !to.Strained && to.burden.part == 0 && (to.outmatchedAt == 0 || float64(to.outmatchedAt) > (1+requestTolerance)*float64(served))
-		if stronger && to.takesLeaders(p.now) && !ri.cutOff(to, nil) && (heir == nil || ri.suitsBetter(to, heir)) {
+		if !stronger || !to.takesLeaders(p.now) || to.Late || ri.cutOff(to, nil) {
+			continue
+		}
+		if untried := to.outmatchedAt == 0; heir == nil || untried && heir.outmatchedAt != 0 || untried == (heir.outmatchedAt == 0) && ri.suitsBetter(to, heir) {
 			heir = to
 		}
 	}

@@ -80,7 +80,7 @@ func (p *Planner) transferHelps(from, to *node) bool {
 	}
 	far := func(n *node) bool { return beyond(n.leaderSurplus(), n.leaderShare, trigger) }
 	needed := from.leaderSurplus() > slack && to.leaderSurplus() < 0 || p.leadersStuck && (far(from) || far(to))
-	return to.takesLeaders(p.now) && needed && from.leaderPressure(-0.5)-to.leaderPressure(+0.5) > slack
+	return p.hasRoomToLead(to) && needed && from.leaderPressure(-0.5)-to.leaderPressure(+0.5) > slack
 }
 
 // leaderPressure returns n's surplus of leaders half way through a change, as narrows compares them. It counts for more
@@ -137,7 +137,7 @@ func (p *Planner) transferByChain(from *node, deadEnds map[*node]bool) bool {
 				return true
 			}
 			for _, n := range ri.nodes.all() {
-				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfersFull() || ri.cutOff(n, nil) {
+				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.Late || n.transfersFull() || ri.cutOff(n, nil) {
 					continue
 				}
 				via[n], reached = ri, append(reached, n)

@@ -16,7 +16,7 @@ const (
 	sendDocketBytes    = 2 * receiveDocketBytes
 	leastMoveBytes     = 16 << 20
 
-	// The most leadership transfers that may be pending at one node: to even out leaders, and to evict
+	// The most leadership transfers that may be pending at one node: at an heir or to even out leaders, and to take
 	// them from a slow or draining node.
 	transferDocket = 16
 	evictionDocket = 512
@@ -89,7 +89,7 @@ type node struct {
 	transfers                    int // Pending leadership transfers, to or from it.
 
 	// A search that found nothing is not repeated before these times.
-	nextMoveSearch, nextTransferSearch, nextSwapSearch clock.Time
+	nextMoveSearch, nextTransferSearch, nextSwapSearch, nextReliefSearch clock.Time
 	// Since when it has been off its share, or zero.
 	bytesOffSince, requestsOffSince clock.Time
 	maroonedSince                   clock.Time // See bridge.go.
@@ -116,24 +116,16 @@ func (n *node) leads() bool { return n.member() && n.Health == Live && n.weight(
 
 // weight returns the part of its share of leaders that n should have.
 func (n *node) weight() float64 {
-	if n.Slow {
+	if n.Slow || n.Stuck {
 		return 0
 	}
 	return 1 - n.Handicap
 }
 
-// mustShed reports whether a leadership should be taken from n. A slow node keeps that of the system
-// range, because being the planner may be what makes it slow.
+// mustShed reports whether a leadership must be taken from n, whether or not its heir has room. A stuck node keeps that of the system
+// range, because being the planner may be what makes it so.
 func (n *node) mustShed(system bool) bool {
-	return !n.member() || n.Health != Live || (n.weight() == 0 && !system)
-}
-
-// transfersFull reports whether n has as many leadership transfers pending as balancing may give it. Each costs its loops a cold range.
-func (n *node) transfersFull() bool {
-	if n.Sick {
-		return n.transfers >= evictionDocket
-	}
-	return n.transfers >= transferDocket || n.Strained && n.transfers >= transferDocket/4
+	return !n.member() || n.Health != Live || n.Stuck && !system
 }
 
 func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && !n.Sick && now >= n.leadsFrom }

@@ -159,16 +159,16 @@ func TestCanDrainSaysWhyNot(t *testing.T) {
 	want(1, "only 2 nodes")
 }
 
-func TestLeadersLeaveASlowNodeAndReplicasStay(t *testing.T) {
+func TestLeadersLeaveAStuckNodeAndReplicasStay(t *testing.T) {
 	m := even(t, 6, 8750, 1<<20)
-	m.set(3, func(n *Node) { n.Slow = true })
+	m.set(3, func(n *Node) { n.Slow, n.Stuck = true, true })
 	m.run(time.Second)
 	if m.Totals(3).Leaders > 0 {
 		t.Errorf("it still leads %d ranges", m.Totals(3).Leaders)
 	}
 	m.settle(time.Minute)
 	m.wantEven(1, 2, 4, 5, 6)
-	m.set(3, func(n *Node) { n.Slow = false })
+	m.set(3, func(n *Node) { n.Slow, n.Stuck = false, false })
 	m.settle(time.Minute)
 	m.wantEven()
 	if m.moves > 0 {
@@ -232,12 +232,12 @@ func TestAnOverloadedClusterSwapsNothingButStillGrows(t *testing.T) {
 func TestAnOverloadedClusterHandsLeadersOnlyToANodeThatLacksMany(t *testing.T) {
 	m := even(t, 6, 600, 1<<20)
 	m.SetOverloaded(true)
-	m.set(3, func(n *Node) { n.Slow = true })
+	m.set(3, func(n *Node) { n.Slow, n.Stuck = true, true })
 	m.run(time.Minute)
 	if m.Totals(3).Leaders > 0 {
-		t.Fatalf("a slow disk still leads %d ranges", m.Totals(3).Leaders)
+		t.Fatalf("a stuck node still leads %d ranges", m.Totals(3).Leaders)
 	}
-	m.set(3, func(n *Node) { n.Slow = false })
+	m.set(3, func(n *Node) { n.Slow, n.Stuck = false, false })
 	m.run(time.Minute)
 	if m.Totals(3).Leaders < 75 || m.Totals(3).Leaders > 90 {
 		t.Errorf("it has %d leaders back, of its share of 100", m.Totals(3).Leaders)

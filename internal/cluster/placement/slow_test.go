@@ -135,20 +135,6 @@ func TestASlowNodesHotRangeGoesToTheVoterWithMostTime(t *testing.T) {
 	}
 }
 
-func TestASickNodeShedsPartOfItsLeadersAtOnce(t *testing.T) {
-	m := even(t, 12, 6000, 1<<20)
-	m.set(5, func(n *Node) { n.Sick, n.Strained, n.Handicap = true, true, 0.25 })
-	m.run(3 * tick)
-	if leaders := m.Totals(5).Leaders; leaders < 375 || leaders > 390 {
-		t.Errorf("with three quarters of its weight it leads %d ranges, where it led 500", leaders)
-	}
-	for _, o := range m.history {
-		if o.From == 5 && o.Priority != ranges.Repair {
-			t.Fatalf("%v waits for its successor's cache", o)
-		}
-	}
-}
-
 func TestAGrowthGoesOnBesideALateVoter(t *testing.T) {
 	for verdict, grows := range map[health.Verdict]bool{health.Lagging: true, health.Silent: true, health.NeedsSnapshot: false} {
 		m := even(t, 3, 300, 1<<20)

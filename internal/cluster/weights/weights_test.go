@@ -23,6 +23,7 @@ type mesh struct {
 	behind   []ranges.NodeID // What all but the last node find backlogged.
 	doubters int             // How many more of the last nodes do not.
 	falls    int
+	amend    func(*Node) // If not nil, it changes each report.
 }
 
 func newMesh(queuesMs ...float64) *mesh {
@@ -42,19 +43,21 @@ func (m *mesh) run(d time.Duration) (weights []float64) {
 		if i < len(reports)-1-m.doubters {
 			r.Slow = m.behind
 		}
+		if m.amend != nil {
+			m.amend(&r)
+		}
 		reports[i] = r
 	}
 	for range d / tick {
 		m.now = m.now.Add(tick)
 		for _, change := range m.Review(m.now, reports) {
-			if weight, _ := m.Of(change.Node); weight < 1 {
+			if m.Of(change.Node).Weight < 1 {
 				m.falls++
 			}
 		}
 	}
 	for _, r := range reports {
-		weight, _ := m.Of(r.ID)
-		weights = append(weights, weight)
+		weights = append(weights, m.Of(r.ID).Weight)
 	}
 	return weights
 }
@@ -88,24 +91,31 @@ func TestToGatherWorkIsNotToBeSlow(t *testing.T) {
 	want(t, "once it is slow too", m.run(2*time.Second), 1, 1, 0)
 }
 
-func TestOnlyOneOfSeveralLateNodesLosesItsWeight(t *testing.T) {
-	m := newMesh(10, 10, 10, 80, 90)
-	want(t, "at first", m.run(2*time.Second), 1, 1, 1, 1, 1)
-	want(t, "in the end", m.run(10*time.Minute), 1, 1, 1, 1, 0)
-	m.queuesMs[3] = 150
-	want(t, "once the other refuses requests", m.run(longLate+fallTime+time.Second), 1, 1, 1, 0, 0)
-	m.queuesMs[3] = 80
-	want(t, "and afterwards", m.run(time.Minute), 1, 1, 1, 1, 0)
+func TestMildLatenessBesideBusyPeersTakesNoWeight(t *testing.T) {
+	m := newMesh(4, 4, 4, 13, 19, 4)
+	want(t, "under five times their delay", m.run(time.Hour), 1, 1, 1, 1, 1, 1)
+	if s := m.Of(4); !s.Tight || s.Late || m.Of(1).Tight {
+		t.Errorf("a node that is three times as late is %+v, and a usual one %+v", s, m.Of(1))
+	}
+	m.queuesMs[3], m.queuesMs[4] = 23, 150
+	want(t, "beyond that", m.run(longLate+fallTime+time.Second), 1, 1, 1, 0, 0, 1)
 }
 
-func TestAfterBacklogsOnlyOneMildlyLateNodeStaysWithoutWeight(t *testing.T) {
-	m := newMesh(4, 4, 4, 13, 13, 4)
-	m.behind = []ranges.NodeID{4, 5}
-	want(t, "with two backlogs", m.run(time.Second), 1, 1, 1, 0, 0, 1)
-	m.behind = nil
-	want(t, "afterwards", m.run(time.Minute), 1, 1, 1, 0, 1, 1)
-	if _, sick := m.Of(4); sick {
-		t.Error("mild lateness would move replicas")
+func TestItTakesLessToStopBeingAnHeirThanToBeRelieved(t *testing.T) {
+	m := newMesh(10, 10, 10, 10, 21)
+	want(t, "at twice the usual delay", m.run(time.Minute), 1, 1, 1, 1, 1)
+	if !m.Of(5).Tight {
+		t.Error("it would be given more than its share")
+	}
+}
+
+func TestIdleNewcomersMakeNoBusyNodeLate(t *testing.T) {
+	m := newMesh(slices.Concat(slices.Repeat([]float64{20}, 4), slices.Repeat([]float64{1}, 12))...)
+	for _, replicas := range []int{0, 10, 45} {
+		copy(m.replicas[4:], slices.Repeat([]int{replicas}, 12))
+		if sum := lost(m.run(time.Minute)); sum > 0 || m.Of(1).Tight {
+			t.Errorf("beside newcomers with %d%% of their replicas, %v weights are lost", replicas, sum)
+		}
 	}
 }
 
@@ -125,30 +135,77 @@ func lost(weights []float64) (sum float64) {
 	return sum
 }
 
-func TestBacklogsDoNotCascade(t *testing.T) {
-	for _, usual := range []float64{5, 20} {
-		m := newMesh(slices.Repeat([]float64{usual}, 6)...)
-		for id := range ranges.NodeID(5) {
-			m.behind = append(m.behind, id+1)
-			if sum := lost(m.run(time.Second)); sum > 2 {
-				t.Errorf("%d backlogs have taken the weight of %v nodes", len(m.behind), sum)
-			}
+func TestAWeightDoesNotRunAheadOfTheLeadersThatHaveLeft(t *testing.T) {
+	for _, usual := range []float64{1, 20} {
+		m, leaders := newMesh(usual, usual, usual, 900), 1000
+		m.behind, m.amend = []ranges.NodeID{4}, func(n *Node) { n.Leaders, n.Share = leaders, 1000 }
+		want(t, "while no heir has room", m.run(time.Minute), 1, 1, 1, 0.75)
+		leaders = 750
+		want(t, "once some have", m.run(time.Minute), 1, 1, 1, 0.5)
+		if m.Of(4).Stuck {
+			t.Error("a node that is only late would have its leaders evicted")
 		}
-		m.queuesMs[2] = 500
-		want(t, "with a third node that is grossly late", m.run(time.Minute), 0, 0, 1, 1, 1, 1)
-		m.queuesMs = []float64{1, 1, 500, 1, 1, 1}
-		want(t, "once the others have no queues", m.run(3*tick), 0, 0, 0, 1, 1, 1)
+		m.queuesMs[3] = 1500
+		if want(t, "once it is stuck", m.run(tick), 1, 1, 1, 0); !m.Of(4).Stuck {
+			t.Error("a stuck node would keep its leaders")
+		}
 	}
 }
 
-func TestAWeightFallsFasterForRoomOrForALongDelay(t *testing.T) {
+func TestAWeightFallsAtOnceOnlyBesideIdlePeersOrIfItsNodeIsStuck(t *testing.T) {
 	for _, c := range []struct{ usual, busy, delay, left float64 }{
-		{2, 0.9, 400, 0}, {8, 0.3, 400, 0}, {8, 0.9, 400, 0.86}, {25, 0.3, 400, 0.86}, {25, 0.9, 1000, 0.22}, {25, 0.9, 3000, 0}, {100, 0.9, 400, 1},
+		{2, 0.9, 400, 0}, {8, 0.3, 400, 0.86}, {8, 0.9, 400, 0.86}, {25, 0.3, 400, 0.86}, {25, 0.9, 1000, 0.86}, {25, 0.9, 3000, 0}, {100, 0.9, 400, 1},
 	} {
 		m := newMesh(c.usual, c.usual, c.usual, c.delay)
 		m.busy = c.busy
 		if got := m.run(longLate + time.Second + tick)[3]; math.Abs(got-c.left) > 0.01 {
 			t.Errorf("%+v: the weight is %v after 5 s", c, got)
+		}
+	}
+}
+
+func TestANodeThatRelapsesWaitsLongerEachTime(t *testing.T) {
+	m := newMesh(1, 1, 1, 1)
+	rest := func() (waited time.Duration) {
+		m.queuesMs[3] = 50
+		m.run(2 * time.Second)
+		for m.queuesMs[3] = 1; m.run(tick)[3] == 0; {
+			waited += tick
+		}
+		m.run(riseTime + time.Second)
+		return waited + tick
+	}
+	for _, seconds := range []time.Duration{8, 16, 32, 64, 128, 128} {
+		if got := rest(); got != seconds*time.Second {
+			t.Fatalf("it waits for %v, and not %d s", got, seconds)
+		}
+	}
+	m.run(longestRest)
+	if got := rest(); got != firstRest {
+		t.Errorf("long afterwards it waits for %v", got)
+	}
+}
+
+func TestLateReadsCount(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		own, others, write    time.Duration
+		tight, strained, slow bool
+	}{
+		"a few misses":       {30 * ms, ms, 10 * ms, true, false, false},
+		"a cold cache":       {250 * ms, ms, 30 * ms, true, true, true},
+		"slow disks for all": {250 * ms, 200 * ms, 30 * ms, false, true, false},
+		"far followers":      {150 * ms, ms, 155 * ms, false, false, false},
+	} {
+		m := newMesh(5, 5, 5)
+		m.amend = func(n *Node) {
+			if n.SlowRead, n.MedianWrite = c.others, c.write; n.ID == 3 {
+				n.SlowRead = c.own
+			}
+		}
+		m.run(longLate + time.Second)
+		if s := m.Of(3); s.Tight != c.tight || s.Strained != c.strained || s.Weight < 1 != c.slow || m.Overloaded(m.now) != (c.others > fullCall) {
+			t.Errorf("with %s it is %+v, and overloaded is %v", name, s, m.Overloaded(m.now))
 		}
 	}
 }
@@ -172,17 +229,7 @@ func TestRelievingASlowNodeIsNoReasonToBeSlow(t *testing.T) {
 	m.queuesMs[3], m.queuesMs[4] = 12, 4
 	want(t, "afterwards", m.run(25*time.Second), 1, 1, 1, 1, 1)
 	m.queuesMs[3] = 30
-	want(t, "with gross lateness", m.run(2*time.Second), 1, 1, 1, 0, 1)
-}
-
-func TestANodeThatHasRecoveredDoesNotHideAMuchSlowerOne(t *testing.T) {
-	m := newMesh(7, 2, 2, 2, 2)
-	m.run(11 * time.Second)
-	m.queuesMs[0], m.queuesMs[1] = 2, 9
-	want(t, "with another that is about as late", m.run(3*time.Second), 0, 1, 1, 1, 1)
-	m.queuesMs[1] = 13
-	want(t, "with one that is much later", m.run(2*time.Second), 0, 0, 1, 1, 1)
-	want(t, "in the end", m.run(time.Minute), 1, 0, 1, 1, 1)
+	want(t, "with gross lateness", m.run(longLate+fallTime+time.Second), 1, 1, 1, 0, 1)
 }
 
 func TestTheLoadThatASlowNodeShedsDoesNotMakeItSeemCured(t *testing.T) {
@@ -193,11 +240,6 @@ func TestTheLoadThatASlowNodeShedsDoesNotMakeItSeemCured(t *testing.T) {
 	want(t, "in the end", m.run(time.Minute), 1, 1, 1)
 }
 
-func TestOneSlowNodeHidesAnotherOnlyIfThatIsMildlyLate(t *testing.T) {
-	want(t, "with a grossly late one", newMesh(4, 4, 4, 25, 150).run(8*time.Second), 1, 1, 1, 0, 0)
-	want(t, "with a mildly late one", newMesh(4, 4, 4, 23, 150).run(time.Hour), 1, 1, 1, 1, 0)
-}
-
 func TestAWeightFallsOnlyWhileOthersHaveRoom(t *testing.T) {
 	m := newMesh(2, 2, 2, 150)
 	m.busy = 0.9
@@ -206,7 +248,7 @@ func TestAWeightFallsOnlyWhileOthersHaveRoom(t *testing.T) {
 	m.busy = 0.9
 	want(t, "in an overload", m.run(time.Minute), 1, 1, 1, 1)
 	m.behind = []ranges.NodeID{4}
-	want(t, "with a backlog in an overload", m.run(fallTime+time.Second), 1, 1, 1, 0)
+	want(t, "with a backlog in an overload", m.run(longLate+fallTime+time.Second), 1, 1, 1, 0)
 	during := m.Overloaded(m.now)
 	m.busy = 0.5
 	m.run(overloadLasts)
@@ -304,17 +346,9 @@ func TestOnlyANodeWhoseWritesAreFarSlowerThanOthersIsOutrun(t *testing.T) {
 			{ID: 1, MedianWrite: c.own * time.Millisecond, PeerView: ranges.PeerView{Busy: 0.55}},
 			{ID: 2, MedianWrite: c.others * time.Millisecond}, {ID: 3, MedianWrite: c.others * time.Millisecond},
 		})
-		if w.Outrun(1) != c.outrun || w.Outrun(2) || w.Strained(1) {
-			t.Errorf("%+v: outrun are %v and %v, and strained is %v", c, w.Outrun(1), w.Outrun(2), w.Strained(1))
+		if w.Of(1).Outrun != c.outrun || w.Of(2).Outrun || w.Of(1).Strained {
+			t.Errorf("%+v: outrun are %v and %v, and strained is %v", c, w.Of(1).Outrun, w.Of(2).Outrun, w.Of(1).Strained)
 		}
-	}
-}
-
-func TestEmptyNewcomersDoNotRaiseTheBudget(t *testing.T) {
-	m := newMesh(slices.Concat(slices.Repeat([]float64{400}, 10), slices.Repeat([]float64{14}, 70))...)
-	clear(m.replicas[48:])
-	if sum := lost(m.run(20 * time.Second)); sum != 4 {
-		t.Errorf("48 full nodes and 32 empty ones lost the weight of %v", sum)
 	}
 }
 

@@ -35,6 +35,9 @@ func (r *Replica) Report() ranges.Report {
 	if l := r.lead; l != nil {
 		report.WritesPerS, report.ReadsPerS, report.Stuck = l.meter.WritesPerS(), l.meter.ReadsPerS(), l.move.Stuck()
 		report.Commits, report.Voters = l.health.Commits(), l.health.Verdicts()
+		if l.transfer.Lingers() {
+			report.Stuck = ranges.AwaitsWarmth
+		}
 	}
 	return report
 }

@@ -33,7 +33,7 @@ func (s *Store) TransferLeader(id ranges.RangeID, to ranges.NodeID) error {
 	return s.withReplica(id, func(r *replica.Replica) error { return r.TransferLeader(to, false) })
 }
 
-// EvictLeader is TransferLeader from a slow node. It does not wait for the successor's cache, and if it fails the leader steps down.
+// EvictLeader is TransferLeader from a node that is stuck. It does not wait for the successor's cache, and if it fails the leader steps down.
 func (s *Store) EvictLeader(id ranges.RangeID, to ranges.NodeID) error {
 	return s.withReplica(id, func(r *replica.Replica) error { return r.TransferLeader(to, true) })
 }

@@ -72,7 +72,7 @@ func growSaturated(t *testing.T, draw uint64) {
 		l.next()
 		c.runFor(10 * time.Second)
 		l.tenures = map[ranges.RangeID]tenure{}
-		for len(c.nodes) < maxNodes {
+		for len(c.nodes) < 9 {
 			c.join()
 			c.await(c.commandPending)
 			n := c.nodes[len(c.nodes)-1]

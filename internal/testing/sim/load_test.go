@@ -61,8 +61,10 @@ type openLoad struct {
 	requests []*timedRequest
 	open     int
 
-	tenures map[ranges.RangeID]tenure // Nil unless heirs are cold.
+	tenures  map[ranges.RangeID]tenure // Nil unless heirs are cold for a set time.
+	coldWork time.Duration             // What a read costs until its leader has cached the range.
 
+	coldReads  int
 	slow       map[ranges.NodeID]bool
 	calledSlow int
 }
@@ -157,6 +159,7 @@ func (l *openLoad) next() {
 		req.Op, req.Value = wire.Put, fmt.Append(nil, "v", len(l.requests))
 	}
 	l.chargeMiss(&req)
+	l.chargeCold(&req)
 	cl, r := l.idleClient(), &timedRequest{sent: c.now}
 	l.requests = append(l.requests, r)
 	l.open++

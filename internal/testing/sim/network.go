@@ -10,7 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-const maxNodes = 9
+const maxNodes = 20
 
 // A network carries encoded messages, in order unless it is being unkind. A
 // message may reach a later boot than the one that it was sent to.

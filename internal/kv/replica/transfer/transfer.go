@@ -22,6 +22,8 @@ type Host interface {
 	// WantsWarmth reports whether it is worth waiting for a successor to cache the range, and AskToWarm asks it to.
 	WantsWarmth() bool
 	AskToWarm(successor *view.Follower)
+	// Report has the planner told of a change in Lingers.
+	Report()
 	// CommitTime proposes the time that has passed on the range's clock.
 	CommitTime()
 	// HandOver ends the lease, and tells the successor to campaign.
@@ -35,6 +37,8 @@ type Transfer struct {
 	to       ranges.ReplicaID
 	deadline clock.Time
 	evicts   bool
+	warmBy   clock.Time // Until when preparing is renewed for a successor that is caching the range.
+	renewed  bool
 
 	*view.Leader
 	health *fitness.Judge
@@ -104,6 +108,16 @@ func (t *Transfer) AwaitsWarmth(f *view.Follower) bool {
 	return t.phase == preparing && t.to == f.ID && !f.Warm && !t.evicts && t.host.WantsWarmth()
 }
 
+// Lingers reports whether the successor is taking long to cache the range.
+func (t *Transfer) Lingers() bool { return t.renewed && t.phase == preparing }
+
+// GiveWay ends a transfer that lingers, so that it holds up no move and no other transfer.
+func (t *Transfer) GiveWay() {
+	if t.Lingers() {
+		t.end()
+	}
+}
+
 // ToAny picks a successor, starts a transfer to it, and reports whether it could. It prefers,
 // in this order:
 //  1. the replica on node preferredLeader;
@@ -146,7 +160,7 @@ func (t *Transfer) Start(to ranges.ReplicaID) bool {
 	if f == nil || !t.health.CouldLead(f) || t.phase != none || t.Now() < t.past.noTransferUntil {
 		return false
 	}
-	t.to = to
+	t.to, t.warmBy = to, t.Now().Add(ranges.WarmthLimit)
 	t.enterPhase(preparing)
 	if t.AwaitsWarmth(f) {
 		t.host.AskToWarm(f)
@@ -155,7 +169,7 @@ func (t *Transfer) Start(to ranges.ReplicaID) bool {
 	return true
 }
 
-// Evict says that the transfer under way is from a slow node. It then does not wait for the successor's
+// Evict says that the transfer under way is from a node that is stuck. It then does not wait for the successor's
 // cache, and if it fails, the leader makes way.
 func (t *Transfer) Evict() { t.evicts = true }
 
@@ -171,7 +185,12 @@ func (t *Transfer) enterPhase(next phase) {
 	t.phase, t.deadline = next, t.Now().Add(phaseLimit[next]+min(more, phaseLimit[preparing]))
 }
 
-func (t *Transfer) end() { t.phase, t.to, t.deadline, t.evicts = none, 0, 0, false }
+func (t *Transfer) end() {
+	if t.renewed {
+		t.host.Report()
+	}
+	t.phase, t.to, t.deadline, t.evicts, t.renewed = none, 0, 0, false, false
+}
 
 func (t *Transfer) hasDrainedTo(f *view.Follower) bool {
 	return t.phase == draining && f.Applied >= t.Change && f.Match == t.Last && t.State.Applied == t.Last
@@ -206,6 +225,14 @@ func (t *Transfer) Drive() Outcome {
 	if f == nil || !successor.Role.InNewSet() || (f.Peer.Stopping() && t.phase != sent) {
 		t.end()
 		return GoOn
+	}
+	if t.AwaitsWarmth(f) && t.health.CouldLead(f) && t.Now() < t.warmBy && t.Due(t.deadline) {
+		if !t.renewed {
+			t.renewed = true
+			t.host.Report()
+		}
+		t.enterPhase(preparing)
+		t.host.AskToWarm(f)
 	}
 	// A successor that has not applied its own promotion would ignore the request to campaign.
 	if t.phase == preparing && f.Applied >= t.Change && t.CaughtUp(f) && !t.health.AwaitsRoom() && (!t.AwaitsWarmth(f) || t.Due(t.deadline)) {

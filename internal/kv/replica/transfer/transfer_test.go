@@ -19,6 +19,7 @@ type host struct {
 }
 
 func (h *host) Wake()                        {}
+func (h *host) Report()                      {}
 func (h *host) CommitTime()                  {}
 func (h *host) AskToWarm(*view.Follower)     {}
 func (h *host) WantsWarmth() bool            { return h.wantsWarmth }
@@ -63,7 +64,7 @@ func TestThePhasesOfATransfer(t *testing.T) {
 		"a successor that never campaigns": {0, false, sent, sent, Campaign},
 		"one that lacks an entry":          {1, false, draining, none, GoOn},
 		"one that lags":                    {2 << 20, false, preparing, none, GoOn},
-		"one that stays cold":              {0, true, preparing, sent, GoOn},
+		"one that stays cold":              {0, true, preparing, preparing, GoOn},
 	} {
 		h := &host{wantsWarmth: c.cold}
 		r, tr := open(t, h, History{}, well, well)
@@ -78,6 +79,30 @@ func TestThePhasesOfATransfer(t *testing.T) {
 		r.Wait(phaseLimit[c.phase])
 		if got := tr.Drive(); got != c.want || tr.phase != c.later || tr.EndsLease() != (h.handedTo == 2) {
 			t.Errorf("%s: the outcome is %d in phase %d, and %d was told to campaign", name, got, tr.phase, h.handedTo)
+		}
+	}
+}
+
+func TestAColdSuccessorIsWaitedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(*viewtest.Range, *Transfer)
+		want phase
+	}{
+		"until it is warm":      {func(_ *viewtest.Range, tr *Transfer) { tr.Follower(2).Warm = true }, sent},
+		"or until the limit":    {func(r *viewtest.Range, _ *Transfer) { r.Wait(phaseLimit[preparing]) }, sent},
+		"or it has to give way": {func(_ *viewtest.Range, tr *Transfer) { tr.GiveWay() }, none},
+	} {
+		r, tr := open(t, &host{wantsWarmth: true}, History{}, well, well)
+		tr.Start(2)
+		for range ranges.WarmthLimit/phaseLimit[preparing] - 1 {
+			r.Wait(phaseLimit[preparing])
+			if tr.Drive(); !tr.Lingers() {
+				t.Fatalf("%s: the phase is %d at %v", name, tr.phase, r.Time)
+			}
+		}
+		c.then(r, &tr)
+		if tr.Drive(); tr.phase != c.want || tr.Lingers() {
+			t.Errorf("%s: the phase is %d", name, tr.phase)
 		}
 	}
 }
