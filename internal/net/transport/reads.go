@@ -2,6 +2,7 @@ package transport
 
 import (
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -41,9 +42,7 @@ func (c *servedConn) readInTurn(calls []Call) (others []Call) {
 }
 
 func (c *servedConn) serveTimed(reads []Call) {
-	began := c.port.now()
-	c.handler.Serve(c.who, reads)
-	took := c.port.now().Sub(began)
+	took := cores.Work(func() { c.handler.Serve(c.who, reads) })
 	c.port.lock().ReadsTook(len(reads), took)
 	c.port.unlock(false)
 }
