@@ -8,12 +8,14 @@ import "github.com/drover-kv/drover/internal/base/ranges"
 
 const reliefReason = "its node is slow"
 
-// hasRoomToLead reports whether n can bear one more leader than it has and is about to get.
-// Up to its own share it need only keep up. For more it must be about as prompt as its peers.
+// hasRoomToLead reports whether n can bear one more leader than it has and is about to get. Any node that keeps up takes its
+// part of what others are spared, up to mostRelief. For more, or for more than others get, it must be about as prompt as its peers.
 func (p *Planner) hasRoomToLead(n *node) bool {
-	leaders := float64(n.planned.leaders)
-	return n.takesLeaders(p.now) && !n.Late && !n.Strained &&
-		(leaders < n.plainShare || !n.Tight && leaders < max(n.leaderShare, n.plainShare*(1+mostRelief))+1)
+	most := max(n.plainShare, min(n.leaderShare, n.plainShare*(1+mostRelief)))
+	if !n.Tight {
+		most = max(n.leaderShare, n.plainShare*(1+mostRelief)) + 1
+	}
+	return n.takesLeaders(p.now) && !n.Late && !n.Strained && float64(int(n.planned.leaders)+n.handing) < most
 }
 
 // transfersFull reports whether n has as many leadership transfers pending as it may.

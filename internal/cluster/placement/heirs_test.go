@@ -8,9 +8,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-func TestASickNodeShedsPartOfItsLeadersToWarmHeirs(t *testing.T) {
+func TestALateNodeShedsPartOfItsLeadersToWarmHeirs(t *testing.T) {
 	m := even(t, 12, 6000, 1<<20)
-	m.set(5, func(n *Node) { n.Sick, n.Strained, n.Handicap = true, true, 0.25 })
+	m.set(5, func(n *Node) { n.Late, n.Strained, n.Handicap = true, true, 0.25 })
 	m.run(3 * tick)
 	if leaders := m.Totals(5).Leaders; leaders < 375 || leaders > 390 {
 		t.Errorf("with three quarters of its weight it leads %d ranges, where it led 500", leaders)
@@ -31,7 +31,7 @@ func TestHeirsGetOnlyWhatTheyHaveRoomFor(t *testing.T) {
 	m.set(peers[0], func(n *Node) { n.Tight = true })
 	m.set(peers[1], func(n *Node) { n.Strained = true })
 	m.set(peers[2], func(n *Node) { n.Late = true })
-	m.set(weak, func(n *Node) { n.Slow, n.Sick = true, true })
+	m.set(weak, func(n *Node) { n.Slow, n.Late = true, true })
 	for range 100 {
 		before := map[ranges.NodeID]int{}
 		for _, id := range peers {
@@ -41,7 +41,7 @@ func TestHeirsGetOnlyWhatTheyHaveRoomFor(t *testing.T) {
 		for i, id := range peers {
 			most := share*(1+mostRelief) + 2
 			if i < 3 {
-				most = share + 2
+				most = share * (1 + trigger) // Its part of what the slow node is spared.
 			}
 			if has := m.Totals(id).Leaders; float64(has) > most || has > before[id]+transferDocket {
 				t.Fatalf("peer %d goes from %d leaders to %d", i, before[id], has)

@@ -86,7 +86,8 @@ type node struct {
 	receiving, sending, reserved int64 // Bytes of its dockets that pending moves take up, and of follow-up moves to it.
 	window                       window
 	incoming, outgoing           int // Pending moves.
-	transfers                    int // Pending leadership transfers, to or from it.
+	transfers                    int // Pending leadership transfers, to or from it,
+	handing                      int // and those of them that are from it.
 
 	// A search that found nothing is not repeated before these times.
 	nextMoveSearch, nextTransferSearch, nextSwapSearch, nextReliefSearch clock.Time
@@ -128,7 +129,9 @@ func (n *node) mustShed(system bool) bool {
 	return !n.member() || n.Health != Live || n.Stuck && !system
 }
 
-func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && !n.Sick && now >= n.leadsFrom }
+func (n *node) takesLeaders(now clock.Time) bool {
+	return n.leads() && !(n.Late && n.Handicap > 0) && now >= n.leadsFrom
+}
 
 // recovered notes that n's trouble has ended, and keeps leaders from it for a while.
 // If it had been given leaders again since its last trouble, and that was lately, it waits

@@ -119,7 +119,7 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 	n := p.node(to.ID)
 	was := *n
 	// Free space changes all the time, and alone is no reason to visit the node's ranges.
-	n.Sick, n.Room, n.Strained, n.Outrun, n.Busy = to.Sick, to.Room, to.Strained, to.Outrun, to.Busy
+	n.Room, n.Strained, n.Outrun, n.Busy = to.Room, to.Strained, to.Outrun, to.Busy
 	n.Late, n.Tight = to.Late, to.Tight
 	if n.lacksRoom && n.Room.Free > was.Room.Free {
 		n.lacksRoom, p.unpark = false, p.queues[parked].Len()

@@ -141,6 +141,7 @@ func (p *Planner) divideLeaders() {
 		if p.leadersStuck { // What others should shed may be out of its reach.
 			own = min(own, n.plainShare)
 		}
+		own = min(own, n.plainShare*(1+mostRelief)) // It may have no room for more.
 		lacks := own - float64(n.planned.leaders)
 		n.spared = n.weight() < 1 || (n.spared && lacks > 0 && beyond(lacks, own, trigger))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/strain"
 )
 
 const (
@@ -18,8 +19,9 @@ const (
 	margin                 = 2500 * time.Microsecond
 	// A node that works for gatherBusy of its time gathers that work in rounds, which may add gatherMargin.
 	gatherBusy, gatherMargin = 0.25, 6 * time.Millisecond
-	// It is late beyond the line. But uneven machines always have a latest, so under fullDelay it takes mildFactor times the usual delay.
-	mildFactor = 5
+	// Uneven machines always have a latest, and hosts take cores now and then. So a node beyond its line is late only if its
+	// clients suffer, or if relief costs nothing: its peers have no queue, or it is mildFactor times as late as idle ones within idleDelay.
+	mildFactor, idleDelay = 5, health.Calm / 2
 	// A sick node is stuck at the queue for which its peers would depose it.
 	stuckDelay = time.Second
 
@@ -88,24 +90,29 @@ type finding struct {
 	tight, late, sick, stuck bool          // See Standing.
 	accused                  bool          // By most peers.
 	lateReads                bool
-	idlePeers                bool // It is late beside peers that have no queue at all.
+	outrun                   bool
+	ample                    bool // Its peers have so much room that it need not be relieved by degrees.
 }
 
-func (n *node) compare(usualRead time.Duration) (f finding) {
+func (n *node) compare(usualWrite, usualRead time.Duration) (f finding) {
 	f.accused = n.Peers > 0 && health.Convicts(n.accusers, n.Peers) // Until it reports, they may be few of many.
 	// Nodes that have just joined compare the others with each other, and so find every busy one behind.
 	f.accused = f.accused && n.accusing >= 0
-	f.usual = n.peersDelay()
+	f.usual, f.outrun = n.peersDelay(), n.MedianWrite > max(fullCall, lateFactor*usualWrite)
 	gathering := time.Duration(min(n.Busy/gatherBusy, 1) * float64(gatherMargin))
 	line := max(lateFactor*f.usual, f.usual+margin+gathering)
 	over := func(d time.Duration) bool { return f.usual > 0 && n.delay > d }
-	f.sick = f.accused || over(sickFactor*line)
-	f.stuck = f.sick && (n.delay > stuckDelay || mutant.On("sick-node-is-evicted"))
-	f.late = f.sick || f.usual < fullDelay && over(max(line, min(mildFactor*f.usual, fullDelay)))
-	f.idlePeers = f.late && f.usual <= margin
+
+	far, idle := f.accused || over(sickFactor*line), f.usual <= health.Calm && n.peersAreIdle()
+	suffers := n.delay > fullCall || n.strained(fullDelay) || f.outrun
+	free := f.usual <= margin || idle && f.usual <= idleDelay && over(mildFactor*f.usual)
+	behind := f.accused || over(line) && (free || suffers && (far || f.usual < fullDelay))
 	f.lateReads = n.readsWait(max(fullCall, lateFactor*usualRead))
-	f.late = f.late || f.lateReads
+
+	f.late, f.sick = behind || f.lateReads, behind && far
+	f.stuck = f.sick && (n.delay > stuckDelay || mutant.On("sick-node-is-evicted"))
 	f.tight = f.late || over((f.usual+line)/2) || n.readsWait(max(fullDelay, lateFactor*usualRead))
+	f.ample = behind && f.usual <= margin || f.sick && idle
 	return f
 }
 
@@ -129,6 +136,17 @@ func (n *node) peersDelay() (median time.Duration) {
 		below += p.Replicas
 	}
 	return median
+}
+
+// peersAreIdle reports whether those that are at most half busy hold most of the replicas of n's peers.
+func (n *node) peersAreIdle() bool {
+	all, busy := 0, 0
+	for _, p := range n.peers {
+		if all += p.Replicas; p.Busy > strain.AmpleBusy {
+			busy += p.Replicas
+		}
+	}
+	return 2*busy < all
 }
 
 func (n *node) why(usualRead time.Duration) string {

@@ -91,14 +91,21 @@ func TestToGatherWorkIsNotToBeSlow(t *testing.T) {
 	want(t, "once it is slow too", m.run(2*time.Second), 1, 1, 0)
 }
 
-func TestMildLatenessBesideBusyPeersTakesNoWeight(t *testing.T) {
-	m := newMesh(4, 4, 4, 13, 19, 4)
-	want(t, "under five times their delay", m.run(time.Hour), 1, 1, 1, 1, 1, 1)
-	if s := m.Of(4); !s.Tight || s.Late || m.Of(1).Tight {
-		t.Errorf("a node that is three times as late is %+v, and a usual one %+v", s, m.Of(1))
+// On cloud machines whose hosts took nearly half of the cores, nodes were 50 ms late for minutes, and served all that they were sent.
+func TestALateNodeThatCopesKeepsItsWeightBesidePeersWithQueues(t *testing.T) {
+	m := newMesh(6, 6, 6, 6, 6, 60, 60)
+	m.busy = 0.3
+	want(t, "while they cope", m.run(time.Hour), 1, 1, 1, 1, 1, 1, 1)
+	if s := m.Of(6); !s.Tight || s.Late || m.Of(1).Tight {
+		t.Errorf("such a node is %+v, and a usual one %+v", s, m.Of(1))
 	}
-	m.queuesMs[3], m.queuesMs[4] = 23, 150
-	want(t, "beyond that", m.run(longLate+fallTime+time.Second), 1, 1, 1, 0, 0, 1)
+	m.queuesMs[5] = 150
+	m.amend = func(n *Node) {
+		if n.ID == 7 {
+			n.Busy = 0.9
+		}
+	}
+	want(t, "once one is far behind, and the other has no room", m.run(longLate+fallTime+time.Second), 1, 1, 1, 1, 1, 0, 0)
 }
 
 func TestItTakesLessToStopBeingAnHeirThanToBeRelieved(t *testing.T) {
@@ -135,26 +142,26 @@ func lost(weights []float64) (sum float64) {
 	return sum
 }
 
-func TestAWeightDoesNotRunAheadOfTheLeadersThatHaveLeft(t *testing.T) {
-	for _, usual := range []float64{1, 20} {
-		m, leaders := newMesh(usual, usual, usual, 900), 1000
-		m.behind, m.amend = []ranges.NodeID{4}, func(n *Node) { n.Leaders, n.Share = leaders, 1000 }
-		want(t, "while no heir has room", m.run(time.Minute), 1, 1, 1, 0.75)
-		leaders = 750
-		want(t, "once some have", m.run(time.Minute), 1, 1, 1, 0.5)
-		if m.Of(4).Stuck {
-			t.Error("a node that is only late would have its leaders evicted")
-		}
-		m.queuesMs[3] = 1500
-		if want(t, "once it is stuck", m.run(tick), 1, 1, 1, 0); !m.Of(4).Stuck {
-			t.Error("a stuck node would keep its leaders")
-		}
+func TestAWeightFollowsTheLeadersThatHaveLeft(t *testing.T) {
+	m, leaders := newMesh(20, 20, 20, 900), 1025
+	m.amend = func(n *Node) { n.Leaders, n.Share = leaders, 1024 }
+	want(t, "while no heir has room", m.run(time.Minute), 1, 1, 1, 0.75)
+	leaders -= 256
+	want(t, "once some have", m.run(time.Minute), 1, 1, 1, 0.5)
+	if m.Of(4).Stuck {
+		t.Error("a node that is only late would have its leaders evicted")
+	}
+	m.queuesMs[3] = 20
+	want(t, "once it is prompt with what it has left", m.run(2*time.Second), 1, 1, 1, 0.75)
+	m.queuesMs[3] = 1500
+	if want(t, "once it is stuck", m.run(2*time.Second), 1, 1, 1, 0); !m.Of(4).Stuck {
+		t.Error("a stuck node would keep its leaders")
 	}
 }
 
 func TestAWeightFallsAtOnceOnlyBesideIdlePeersOrIfItsNodeIsStuck(t *testing.T) {
 	for _, c := range []struct{ usual, busy, delay, left float64 }{
-		{2, 0.9, 400, 0}, {8, 0.3, 400, 0.86}, {8, 0.9, 400, 0.86}, {25, 0.3, 400, 0.86}, {25, 0.9, 1000, 0.86}, {25, 0.9, 3000, 0}, {100, 0.9, 400, 1},
+		{2, 0.9, 400, 0}, {8, 0.3, 400, 0}, {8, 0.9, 400, 0.86}, {25, 0.3, 400, 0.86}, {25, 0.9, 1000, 0.86}, {25, 0.9, 3000, 0}, {100, 0.9, 400, 1},
 	} {
 		m := newMesh(c.usual, c.usual, c.usual, c.delay)
 		m.busy = c.busy
@@ -175,7 +182,7 @@ func TestANodeThatRelapsesWaitsLongerEachTime(t *testing.T) {
 		m.run(riseTime + time.Second)
 		return waited + tick
 	}
-	for _, seconds := range []time.Duration{8, 16, 32, 64, 128, 128} {
+	for _, seconds := range []time.Duration{8, 16, 32, 64, 64} {
 		if got := rest(); got != seconds*time.Second {
 			t.Fatalf("it waits for %v, and not %d s", got, seconds)
 		}
@@ -271,6 +278,7 @@ func TestNoisyMachinesAreSeldomCalledSlow(t *testing.T) {
 func fallsAmidNoise(t *testing.T, seed uint64) int {
 	rng := rand.New(rand.NewPCG(seed, 2))
 	m := newMesh(make([]float64, 20)...)
+	m.busy = 0.8
 	for range 100 {
 		for i := range m.queuesMs {
 			m.queuesMs[i] = 5 * (1 + float64(i)/19) * min(math.Exp(0.45*rng.NormFloat64()), 3)

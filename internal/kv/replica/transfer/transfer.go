@@ -33,12 +33,12 @@ type Host interface {
 // A Transfer is a leader's way to hand over its range. It has one under way at a time, which may fail. Each phase
 // has a deadline, since Raft would give up only after ticks, and never gets any.
 type Transfer struct {
-	phase    phase
-	to       ranges.ReplicaID
-	deadline clock.Time
-	evicts   bool
-	warmBy   clock.Time // Until when preparing is renewed for a successor that is caching the range.
-	renewed  bool
+	phase           phase
+	to              ranges.ReplicaID
+	deadline        clock.Time
+	insists, evicts bool
+	warmBy          clock.Time // Until when preparing is renewed for a successor that is caching the range.
+	renewed         bool
 
 	*view.Leader
 	health *fitness.Judge
@@ -169,14 +169,16 @@ func (t *Transfer) Start(to ranges.ReplicaID) bool {
 	return true
 }
 
-// Evict says that the transfer under way is from a node that is stuck. It then does not wait for the successor's
-// cache, and if it fails, the leader makes way.
-func (t *Transfer) Evict() { t.evicts = true }
+// Insist says that the transfer under way is from a node that its peers find slow. If it fails, the leader makes way.
+func (t *Transfer) Insist() { t.insists = true }
+
+// Evict is Insist for a node that is stuck. It does not wait for the successor's cache either.
+func (t *Transfer) Evict() { t.insists, t.evicts = true, true }
 
 func (t *Transfer) enterPhase(next phase) {
 	peer := t.Follower(t.to).Peer
 	var more time.Duration
-	if next >= draining && !t.evicts { // These end with an answer of the successor. To a slow node every peer seems far.
+	if next >= draining && !t.insists { // These end with an answer of the successor. To a slow node every peer seems far.
 		more = peer.Trip()
 	}
 	if next == sent { // A busy successor needs several round trips. To give up sooner would cost the range an election.
@@ -189,7 +191,7 @@ func (t *Transfer) end() {
 	if t.renewed {
 		t.host.Report()
 	}
-	t.phase, t.to, t.deadline, t.evicts, t.renewed = none, 0, 0, false, false
+	t.phase, t.to, t.deadline, t.insists, t.evicts, t.renewed = none, 0, 0, false, false, false
 }
 
 func (t *Transfer) hasDrainedTo(f *view.Follower) bool {
@@ -270,7 +272,7 @@ func (t *Transfer) Drive() Outcome {
 		t.Due(t.deadline)
 	case t.DiskFull() && t.health.MajorityMayHaveRoom() && !t.health.CatchingUp():
 		return MakeWay // It can only refuse writes, and proposes nothing that would show a broken link.
-	case t.evicts && (t.health.Dispensable() || mutant.On("failed-transfer-deposes-needed-leader")):
+	case t.insists && (t.health.Dispensable() || mutant.On("failed-transfer-deposes-needed-leader")):
 		if other := t.readySuccessor(); other != 0 {
 			t.to = other
 			return t.Drive()
