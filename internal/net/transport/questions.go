@@ -46,6 +46,7 @@ const (
 type questions struct {
 	confirmer       *Confirmer // Nil unless the client confirms answers itself, and the node knows version.TentativeReads.
 	asked, answered atomic.Uint64
+	restsUntil      atomic.Int64   // A clock.Time. See restFor.
 	crowdedUntil    atomic.Int64   // A clock.Time.
 	supports        *wire.Supports // As the node last told them. For whoever takes in answers.
 
@@ -68,11 +69,18 @@ func (c *Conn) confirms() bool { return c != nil && c.confirmer != nil }
 // hasAsked reports whether c, which may be nil, has sent a question of that round or a later one, or is about to.
 func (c *Conn) hasAsked(round uint64) bool { return c != nil && c.asked.Load() >= round }
 
+// rest has no read rely on the word of c's node for a while. c may be nil.
+func (c *Conn) rest(now clock.Time) {
+	if c != nil {
+		c.restsUntil.Store(int64(now.Add(restFor)))
+	}
+}
+
 // SendRead is SendCosting for a read that goes to the leader of desc. If it can, it also asks the followers, so that the leader
 // need not. desc is only a hint: the leader's answer says whose word counts. now is a recent reading of the clock.
 func (c *Conn) SendRead(desc *ranges.Descriptor, now clock.Time, claim admission.Claim, req *wire.Request, until clock.Time, w Waiter) error {
 	k := c.confirmer
-	if k == nil || c.remote.Node == k.Self || int64(now) < k.restsUntil.Load() {
+	if k == nil || c.remote.Node == k.Self {
 		return c.SendCosting(claim, req, until, w)
 	}
 	var room [ranges.MaxCopies]*Conn
@@ -103,7 +111,7 @@ func (k *Confirmer) reachFollowers(desc *ranges.Descriptor, leader ranges.NodeID
 	need += voters / 2
 	for i := 0; i < len(desc.Replicas) && need > 0; i++ {
 		if r := desc.Replicas[i]; r.Role.InNewSet() && r.Node != leader && r.Node != k.Self {
-			if conn := k.Reach(r.Node); conn.confirms() && conn.takesQuestion(now) {
+			if conn := k.Reach(r.Node); conn.confirms() && int64(now) >= conn.restsUntil.Load() && conn.takesQuestion(now) {
 				conns = append(conns, conn)
 			}
 		}

@@ -120,6 +120,19 @@ func TestSilentFollowersDelayOneReadASecond(t *testing.T) {
 	})
 }
 
+// Otherwise two late nodes make every leader of a large cluster confirm its own reads.
+func TestSilentFollowersLeaveOtherRangesReadsAlone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startReading(t, 5)
+		r.restOn(1, 4, 5)
+		r.Pause(4, true)
+		r.Pause(5, true)
+		r.want(confirmedByLeader, aWhile)
+		r.restOn(1, 2, 3)
+		r.want(tentative, atOnce)
+	})
+}
+
 func TestAnswersThatPiledUpAreNotAskedForAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const reads = 500
