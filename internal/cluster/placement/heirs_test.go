@@ -80,3 +80,26 @@ func TestATransferThatAwaitsWarmthLastsUntilSomethingIsUrgent(t *testing.T) {
 		t.Error("it holds up the eviction of a stuck leader")
 	}
 }
+
+func TestAGrowthSparesTheVotersThatLackRoom(t *testing.T) {
+	const full, busy, sound = 3, 7, 11
+	m := even(t, 24, 24*300, 2<<20)
+	m.set(full, func(n *Node) { n.Strained = true })
+	m.set(busy, func(n *Node) { n.Busy = 0.7 })
+	m.join(16)
+	m.frozen = true
+	moving := func(id ranges.NodeID) int { return m.byID[id].moving.count }
+	m.run(time.Second / 2)
+	if moving(full) > leastMoving || moving(busy) > leastMoving || moving(sound) < 2*leastMoving {
+		t.Errorf("at first they have %d, %d and %d ranges that move", moving(full), moving(busy), moving(sound))
+	}
+	for m.frozen = false; !m.Even() && m.moves < 100_000; m.step() {
+		if moving(full) > leastMoving {
+			t.Fatalf("a node without room has %d ranges that move", moving(full))
+		}
+		if m.Summary().Remaining == 0 {
+			m.set(full, func(n *Node) { n.Strained = false })
+		}
+	}
+	m.wantFewMoves(16, 0.05)
+}

@@ -174,7 +174,7 @@ func checkTotals(p *Planner) error {
 	}
 	for _, n := range p.nodes {
 		if n.held != (holding{}) || n.arriving != (holding{}) || n.planned != (holding{}) || !n.busiest[requests].empty() || !n.busiest[writes].empty() ||
-			n.receiving|n.sending|n.reserved != 0 || n.incoming|n.outgoing|n.transfers|n.handing != 0 {
+			n.receiving|n.sending|n.reserved != 0 || n.incoming|n.outgoing|n.transfers|n.handing|n.moving.count != 0 {
 			return fmt.Errorf("the totals of %v are not the sum of its ranges", n.ID)
 		}
 	}

@@ -85,6 +85,7 @@ type node struct {
 
 	receiving, sending, reserved int64 // Bytes of its dockets that pending moves take up, and of follow-up moves to it.
 	window                       window
+	moving                       movingRanges
 	incoming, outgoing           int // Pending moves.
 	transfers                    int // Pending leadership transfers, to or from it,
 	handing                      int // and those of them that are from it.

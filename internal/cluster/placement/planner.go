@@ -257,6 +257,7 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	p.watchPending()
 	p.divideShares()
 	p.narrowWindows(p.allRequests() > 0)
+	p.limitMoving()
 	p.followProgress()
 	p.serve(evictingLeader, p.evictLeader)
 	p.serve(repairing, p.replace)

@@ -163,6 +163,11 @@ func (p *Planner) account(ri *rangeInfo, sign int64) nodeSet {
 		}
 		p.reserved += int(sign)
 	}
+	if ri.pending != nil && ri.pending.kind == Move || len(ri.followUps) > 0 {
+		for _, n := range ri.nodes.all() {
+			n.moving.count += int(sign)
+		}
+	}
 	if ri.pending != nil {
 		p.accountPending(ri, sign)
 	}

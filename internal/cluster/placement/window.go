@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/strain"
 )
 
 // Receivers pace bytes, but a move of a small range costs only CPU: four entries in its log, a new replica, and
@@ -93,6 +94,43 @@ func (p *Planner) narrowWindows(mayHaveClients bool) {
 	for _, n := range p.nodes {
 		if n.window.quickest == 0 || p.running+p.reserved == 0 && !p.replicaBalancing.active {
 			n.window.moves = min(n.window.moves, first)
+		}
+	}
+}
+
+// A move costs every voter of its range, and not only its source and its target. A node that was near its limit would fall
+// behind as a growth begins, and refuse requests for as long as it lasted. So each has a limit on its ranges that move for balance.
+const (
+	// leastMoving is what a node without room bears all the same, since those moves are what relieves it.
+	leastMoving = 16
+	// One that is over half busy may have so many times as many in each second as in the last, and half of leastMoving more.
+	movingGrowth = 1.25
+)
+
+// movingRanges counts a node's ranges that have a move under way or reserved.
+type movingRanges struct {
+	count, peak, limit int // The limit is zero if there is none.
+	reviewedAt         clock.Time
+}
+
+// bearsMove reports whether one more of n's ranges may begin to move for balance.
+func (n *node) bearsMove() bool { return n.moving.limit == 0 || n.moving.count < n.moving.limit }
+
+// limitMoving brings those limits up to date. An overload has none: no node could relieve another, and only the moves end it.
+func (p *Planner) limitMoving() {
+	for _, n := range p.nodes {
+		m := &n.moving
+		m.peak = max(m.peak, m.count)
+		switch full := n.Strained || n.Late; {
+		case p.overloaded || !full && n.Busy <= strain.AmpleBusy:
+			m.limit = 0
+		case full:
+			m.limit, m.peak, m.reviewedAt = leastMoving, 0, p.now
+		case p.now.Sub(m.reviewedAt) >= time.Second || m.limit == 0:
+			m.limit, m.peak, m.reviewedAt = max(int(movingGrowth*float64(m.peak))+leastMoving/2, leastMoving), 0, p.now
+		}
+		if m.limit == 0 {
+			m.peak = m.count
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (n *node) compare(usualWrite, usualRead time.Duration) (f finding) {
 	f.late, f.sick = behind || f.lateReads, behind && far
 	f.stuck = f.sick && (n.delay > stuckDelay || mutant.On("sick-node-is-evicted"))
 	f.tight = f.late || over((f.usual+line)/2) || n.readsWait(max(fullDelay, lateFactor*usualRead))
-	f.ample = behind && f.usual <= margin || f.sick && idle
+	f.ample = behind && f.usual <= margin || f.sick && idle && (f.accused || free || n.delay > fullCall)
 	return f
 }
 
