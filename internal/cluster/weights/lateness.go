@@ -142,7 +142,8 @@ func (n *node) peersDelay() (median time.Duration) {
 func (n *node) peersAreIdle() bool {
 	all, busy := 0, 0
 	for _, p := range n.peers {
-		if all += p.Replicas; p.Busy > strain.AmpleBusy {
+		all += p.Replicas
+		if p.Busy > strain.AmpleBusy {
 			busy += p.Replicas
 		}
 	}

@@ -154,7 +154,8 @@ func TestAWeightFollowsTheLeadersThatHaveLeft(t *testing.T) {
 	m.queuesMs[3] = 20
 	want(t, "once it is prompt with what it has left", m.run(2*time.Second), 1, 1, 1, 0.75)
 	m.queuesMs[3] = 1500
-	if want(t, "once it is stuck", m.run(2*time.Second), 1, 1, 1, 0); !m.Of(4).Stuck {
+	want(t, "once it is stuck", m.run(2*time.Second), 1, 1, 1, 0)
+	if !m.Of(4).Stuck {
 		t.Error("a stuck node would keep its leaders")
 	}
 }
@@ -206,7 +207,8 @@ func TestLateReadsCount(t *testing.T) {
 	} {
 		m := newMesh(5, 5, 5)
 		m.amend = func(n *Node) {
-			if n.SlowRead, n.MedianWrite = c.others, c.write; n.ID == 3 {
+			n.SlowRead, n.MedianWrite = c.others, c.write
+			if n.ID == 3 {
 				n.SlowRead = c.own
 			}
 		}

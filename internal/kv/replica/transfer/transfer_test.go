@@ -96,12 +96,14 @@ func TestAColdSuccessorIsWaitedFor(t *testing.T) {
 		tr.Start(2)
 		for range ranges.WarmthLimit/phaseLimit[preparing] - 1 {
 			r.Wait(phaseLimit[preparing])
-			if tr.Drive(); !tr.Lingers() {
+			tr.Drive()
+			if !tr.Lingers() {
 				t.Fatalf("%s: the phase is %d at %v", name, tr.phase, r.Time)
 			}
 		}
 		c.then(r, &tr)
-		if tr.Drive(); tr.phase != c.want || tr.Lingers() {
+		tr.Drive()
+		if tr.phase != c.want || tr.Lingers() {
 			t.Errorf("%s: the phase is %d", name, tr.phase)
 		}
 	}
