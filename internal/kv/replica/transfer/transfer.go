@@ -111,9 +111,9 @@ func (t *Transfer) AwaitsWarmth(f *view.Follower) bool {
 // Lingers reports whether the successor is taking long to cache the range.
 func (t *Transfer) Lingers() bool { return t.renewed && t.phase == preparing }
 
-// GiveWay ends a transfer that lingers, so that it holds up no move and no other transfer.
-func (t *Transfer) GiveWay() {
-	if t.Lingers() {
+// GiveWay ends a transfer that lingers, so that it holds up no move and no other transfer. For an urgent one it ends any wait for warmth.
+func (t *Transfer) GiveWay(urgent bool) {
+	if f := t.Follower(t.to); t.Lingers() || urgent && f != nil && t.AwaitsWarmth(f) {
 		t.end()
 	}
 }

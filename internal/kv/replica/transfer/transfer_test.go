@@ -90,7 +90,7 @@ func TestAColdSuccessorIsWaitedFor(t *testing.T) {
 	}{
 		"until it is warm":      {func(_ *viewtest.Range, tr *Transfer) { tr.Follower(2).Warm = true }, sent},
 		"or until the limit":    {func(r *viewtest.Range, _ *Transfer) { r.Wait(phaseLimit[preparing]) }, sent},
-		"or it has to give way": {func(_ *viewtest.Range, tr *Transfer) { tr.GiveWay() }, none},
+		"or it has to give way": {func(_ *viewtest.Range, tr *Transfer) { tr.GiveWay(false) }, none},
 	} {
 		r, tr := open(t, &host{wantsWarmth: true}, History{}, well, well)
 		tr.Start(2)
@@ -105,6 +105,18 @@ func TestAColdSuccessorIsWaitedFor(t *testing.T) {
 		tr.Drive()
 		if tr.phase != c.want || tr.Lingers() {
 			t.Errorf("%s: the phase is %d", name, tr.phase)
+		}
+	}
+}
+
+// A range whose leader changed every second was never repaired, since each order met such a wait.
+func TestAWaitForWarmthHoldsUpNothingUrgent(t *testing.T) {
+	for urgent, want := range map[bool]phase{false: preparing, true: none} {
+		_, tr := open(t, &host{wantsWarmth: true}, History{}, well, well)
+		tr.Start(2)
+		tr.GiveWay(urgent)
+		if tr.phase != want {
+			t.Errorf("with urgent %v, the phase is %d", urgent, tr.phase)
 		}
 	}
 }
