@@ -110,6 +110,7 @@ Written by `go run ./tools/journal`.
 - [The Redis port's hop, and the keys that its own node leads](decisions/redis-hop.md)
 - [Relays, and what else a thousand nodes need](decisions/relays.md)
 - [Which range moves first](decisions/relief-first.md)
+- [Relief spares its heirs](decisions/relief.md)
 - [Repair that finishes, and moves that give way](decisions/repair.md)
 - [Restarts that are not felt](decisions/restarts.md)
 - [Restoring a prefix into a cluster that serves](decisions/restoring-a-prefix.md)
@@ -183,6 +184,7 @@ Written by `go run ./tools/journal`.
 - [The first runs of `crowd` and `zones`](measurements/first-crowd-and-zones.md)
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
 - [The reference case on 80 cloud VMs of 4 cores](measurements/full-on-four-cores.md)
+- [The reference case on 80 cloud VMs of 6 cores](measurements/full-on-six-cores.md)
 - [`full` at full size](measurements/full-size.md)
 - [Growth on one disk, beside release 0.2.0](measurements/grow-beside-0.2.0.md)
 - [The promises of 0.3.0, checked from outside](measurements/independent-check-of-0.3.0.md)
@@ -731,6 +733,7 @@ Written by `go run ./tools/journal`.
 - [After a refused `SELECT 1`, commands for that database went to database 0](bugs/refused-select-uses-database-0.md)
 - [`EXEC` committed behind a `WATCH` that had been refused unread](bugs/refused-watch-leaves-exec-unguarded.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
+- [A growth throws leaders from node to node](bugs/relief-cascades.md)
 - [A removed witness took an answer that showed nothing, and deleted its forked log](bugs/removal-takes-an-empty-answer.md)
 - [A removed password works long after its two seconds](bugs/removed-password-lingers.md)
 - [Renames add to a key's time while no process sees the key twice](bugs/renames-by-strangers-add-up.md)
@@ -871,6 +874,7 @@ Written by `go run ./tools/journal`.
 - [Of two `restore --dismiss` at once, one blamed another restore](bugs/two-dismissals-blame-a-restore.md)
 - [Two full disks kept a leader whose appends were lost](bugs/two-full-disks-keep-a-mute-leader.md)
 - [Two histories failed the check of linearizability, and were lost](bugs/two-histories-were-not-cleared.md)
+- [Two late nodes make every leader confirm its own reads](bugs/two-late-nodes-burden-every-leader.md)
 - [A read was stale when one host paused two machines](bugs/two-paused-machines-give-a-stale-read.md)
 - [Two senders each had a snapshot stopped](bugs/two-senders-stop-two-snapshots.md)
 - [Two voters skipped at once, after one had gone back to an old disk](bugs/two-voters-skip-after-an-old-disk.md)

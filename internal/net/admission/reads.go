@@ -13,8 +13,8 @@ const (
 	// Writes that are late lack CPU if Load.BusyLoops is at least this. Otherwise they wait for a disk or a follower.
 	restless = 0.75
 
-	// Taking in a read and sending its answer cost about as much again as serving it.
-	withSockets = 2
+	// longestReads is the most that one batch counts for. Any more was a pause of the process.
+	longestReads = 2 * Tick
 )
 
 type readTurns struct {
@@ -53,9 +53,8 @@ func (l *Ledger[T]) ReadTurn(c *Client, reads int) time.Duration {
 	return max(t.until.Sub(l.now), 0)
 }
 
-// ReadsTook notes the CPU time that it took to serve so many. Where cores are short, the time on the clock is ten times that,
-// and to charge it would refuse most reads to free a tenth of a core.
+// ReadsTook notes how long it took to serve so many, once they had their turn.
 func (l *Ledger[T]) ReadsTook(reads int, took time.Duration) {
-	l.reads.took += float64(withSockets * took)
+	l.reads.took += float64(min(took, longestReads))
 	l.reads.count += float64(reads)
 }

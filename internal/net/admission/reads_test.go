@@ -17,7 +17,7 @@ func readFlood(load Load) (cores float64, lightWait time.Duration) {
 		for range load.Cores {
 			if i := slices.IndexFunc(due, func(at time.Duration) bool { return at <= d.elapsed }); i >= 0 {
 				served++
-				d.ReadsTook(batch, time.Millisecond/withSockets)
+				d.ReadsTook(batch, time.Millisecond)
 				due[i] = d.elapsed + d.ReadTurn(&d.client, batch)
 			}
 		}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -42,7 +41,9 @@ func (c *servedConn) readInTurn(calls []Call) (others []Call) {
 }
 
 func (c *servedConn) serveTimed(reads []Call) {
-	took := cores.Work(func() { c.handler.Serve(c.who, reads) })
+	began := c.port.now()
+	c.handler.Serve(c.who, reads)
+	took := c.port.now().Sub(began)
 	c.port.lock().ReadsTook(len(reads), took)
 	c.port.unlock(false)
 }
