@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/rights"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/net/certs"
@@ -34,6 +35,9 @@ func (v veil) view() (_ rights.View, known bool) {
 
 // Route implements transport.Veil.
 func (v veil) Route(route ranges.Route, code wire.Code, key string, sentTo ranges.RangeID) *ranges.Route {
+	if v.control.ClusterVersion() < version.VeiledRoutes {
+		return &route
+	}
 	view, known := v.view()
 	if !known || route.Desc == nil {
 		return nil
@@ -48,6 +52,9 @@ func (v veil) Route(route ranges.Route, code wire.Code, key string, sentTo range
 
 // Locate implements transport.Veil.
 func (v veil) Locate(ctx context.Context, q wire.Locate) (found wire.Located) {
+	if v.control.ClusterVersion() < version.VeiledRoutes {
+		return v.control.Locate(ctx, q)
+	}
 	view, known := v.view()
 	if q.System || !known { // Either way, the client learns of other nodes to ask.
 		found = v.control.Locate(ctx, wire.Locate{System: q.System, Limit: q.Limit})

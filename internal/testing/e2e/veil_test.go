@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/drover-kv/drover/client"
@@ -11,6 +13,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 func TestRoutesShowALimitedCredentialNoForeignKey(t *testing.T) {
@@ -78,6 +83,57 @@ func TestALimitedClientFindsItsKeysAsGrantsAndRangesChange(t *testing.T) {
 					t.Fatalf("after %q, a write of %s ends with %v", command, key, err)
 				}
 			}
+		}
+	}
+}
+
+// A client that has had a veiled route takes no true one, and the last release has only those.
+func TestRoutesAreVeiledOnlyOnceNoNodeCanGoBack(t *testing.T) {
+	needsCores(t, 2)
+	u := startUpgradeFrom(t, localtest.OldBinary(t), localcluster.Options{Nodes: 1, TLS: true})
+	u.run("certs", "client", "shop", "--role", "limited", "--ca", u.AuthorityDir())
+	u.run("grant", "shop", "--write", "shop/")
+	u.install(u.current, u.Nodes()...)
+	conn, err := transport.Dial(testContext(t), u.Node(0).Listen, secured{cluster: u.cluster}.as(t, "shop"), transport.Identity{})
+	check(t, err)
+	defer conn.Close()
+	endsAt := func(want string) {
+		eventually(t, func() error {
+			found, err := conn.Locate(testContext(t), wire.Locate{Key: []byte("shop/1"), Limit: 1})
+			if len(found.Routes) == 0 || found.Routes[0].Desc.Span.End != want {
+				return fmt.Errorf("the routes are %v: %v", found.Routes, err)
+			}
+			return nil
+		})
+	}
+	endsAt("")
+	u.run("upgrade", "finish")
+	endsAt("shop0")
+}
+
+func TestARunningClientFindsItsKeysOnceItsRoleIsNoLongerLimited(t *testing.T) {
+	needsCores(t, 2)
+	if knownbug.Expect(t, "veiled-routes-outlast-their-role", "with its new role") {
+		return
+	}
+	s := secured{cluster: start(t, localcluster.Options{Nodes: 1, TLS: true})}
+	s.run("certs", "client", "shop", "--role", "limited", "--ca", s.AuthorityDir())
+	s.run("certs", "client", "wide", "--role", "read-write", "--ca", s.AuthorityDir())
+	s.run("grant", "shop", "--write", "shop/")
+	cfg, wide := s.as(t, "shop"), s.as(t, "wide")
+	var held atomic.Pointer[tls.Certificate]
+	held.Store(&cfg.Certificates[0])
+	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return held.Load(), nil }
+	db, err := client.Dial(testContext(t), s.Addrs(), client.WithTLS(cfg))
+	check(t, err)
+	defer db.Close()
+	check(t, db.Put(testContext(t), []byte("shop/1"), nil))
+	held.Store(&wide.Certificates[0])
+	check(t, s.Node(0).Restart(testContext(t)))
+	s.run("split", "shop/5")
+	for _, key := range []string{"zoo/1", "shop/1", "shop/9"} {
+		if err := db.Put(testContext(t), []byte(key), nil); err != nil {
+			t.Errorf("with its new role, a put of %s gives %v", key, err)
 		}
 	}
 }
