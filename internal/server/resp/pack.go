@@ -67,6 +67,8 @@ func (c *command) firstKey() (first []byte) {
 	return first
 }
 
+func (c *command) isPublish() bool { return c.verb.name == "publish" }
+
 func (c *command) isPlainRead() bool {
 	return c.op == wire.Get && c.shape != ofProgram && c.shape != expiry
 }
@@ -147,6 +149,8 @@ func (c *conn) takes(cmd *command) bool {
 	keys, replyBytes := k.keys+max(len(cmd.parts), 1), k.replyBytes+c.pipe.replyGuess(cmd)
 	switch onlyReads := k.reads == len(k.members); {
 	case keys > maxPackedKeys || k.bytes+cmd.held > maxPackBytes || c.pipe.account.Backlogged(c.kept()):
+		return false
+	case cmd.isPublish() != k.members[0].isPublish(): // Beside other commands, a message would reach the log only after its reply.
 		return false
 	case onlyReads && cmd.isPlainRead():
 		return replyBytes <= maxPackReadBytes && keys <= cmp.Or(c.maxPackedReads, maxPackedKeys)

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"maps"
@@ -237,5 +238,25 @@ func TestAScriptOrATransactionPublishesOnlyIfItCommitsAndNeedsNoLog(t *testing.T
 			d.fake.relay()
 		}
 		listener.expect("['message' 'c' '6']", "['message' 'c' '7']", "['message' 'c' '8']")
+	})
+}
+
+// Beside a write it would be left for a relay, as a script's is.
+func TestAPipelinedMessageIsInTheLogBeforeItsReply(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var posts atomic.Int64
+		c := open(t, func(d *frontend) {
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if req.Op == wire.Evaluate && bytes.Contains(req.Value, []byte("publish")) && string(req.Key) == "z" {
+					posts.Add(1)
+				}
+				return nil
+			}
+		}).dial()
+		c.send("SET z 1", "PUBLISH c old", "PUBLISH c older", "SET z 2")
+		c.expect("OK", "0", "0", "OK")
+		if posts.Load() > 0 {
+			t.Error("a message has travelled with a write")
+		}
 	})
 }
