@@ -263,6 +263,7 @@ Written by `go run ./tools/journal`.
 - [A sudden load on a weak leader makes its requests wait for seconds](bugs/sudden-load-on-a-weak-leader.md)
 - [`bench surge` stops at its first step](bugs/surge-meets-its-preloads-compactions.md)
 - [Four stalls and refusals were seen, and never explained](bugs/unexplained-stalls.md)
+- [A running client keeps its veiled routes once it is given true ones](bugs/veiled-routes-outlast-their-role.md)
 - [Celery's and RQ's workers exit when their node cannot serve](bugs/workers-exit-at-tryagain.md)
 
 ## Closed bugs
@@ -638,6 +639,7 @@ Written by `go run ./tools/journal`.
 - [A node stopped as if its log had forked, when a follower passed on an outdated entry](bugs/outdated-tail-passes-for-a-fork.md)
 - [An overload of all nodes cost every idle range its leader](bugs/overload-shuns-every-node.md)
 - [Calls that were overtaken in a leader's queue were never refused](bugs/overtaken-calls-wait-for-ever.md)
+- [A `PUBLISH` that was pipelined with a write took effect after later commands](bugs/packed-publish-is-relayed-late.md)
 - [The padded `QUEUED` made three libraries apply a transaction twice](bugs/padded-queued-breaks-old-libraries.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
@@ -749,6 +751,7 @@ Written by `go run ./tools/journal`.
 - [An `MGET` within a script or `MULTI` took a node far past its memory](bugs/reply-within-a-script-passes-the-memory.md)
 - [A report on which the planner panicked would have been sent for ever](bugs/report-that-panics-is-repeated.md)
 - [Reports that had shrunk never grew again if every answer was slow](bugs/reports-stay-small.md)
+- [After a pause of its own node, redis-rb applied writes twice](bugs/resend-slips-through-a-pause.md)
 - [A planned restart dropped a `WATCH`, and `EXEC` overwrote a confirmed write](bugs/restart-drops-a-watch.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on](bugs/restart-forgets-a-jammed-link.md)
 - [A restore that was run again after a recovery exited with 0, and lacked keys](bugs/restore-ends-well-after-a-recovery.md)

@@ -17,6 +17,7 @@ A `DELRANGE` went on in the same way, and deleted a write that was confirmed aft
 
 **Cost.** Under TLS, a goroutine for each blocked command, and a handover for the command behind it.
 
-**What is left.** The first question does not wait for its answer. So a write that has waited out a pause of the node, with such a close right behind it, may still begin.
+**We left a gap, and took it for narrow.** The first question did not wait for its answer, and a write that has waited out a pause asks only once. An independent test had ten such clients time out at a stopped node: all ten writes applied, over later ones.
+0.5.0 had refused them [for the pause alone](pause-loses-a-job.md). That write now waits until TLS has asked the socket for more than had arrived. `TestANodeThatWakesRunsNoWriteWhoseClientHasClosedOnlyItsTLS` failed before.
 
 **Test.** `TestNoPopRunsForAClientThatHasClosedOnlyItsTLS`, with TLS 1.2 and 1.3, and with commands behind the pop.

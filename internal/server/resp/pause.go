@@ -119,7 +119,7 @@ func (p *pipeline) waitedOut(pause time.Duration) {
 	}
 	p.wait.Store(&wait{pause, arrived})
 	p.mu.Lock()
-	if p.current != nil {
+	if p.current != nil || p.batch.wrote && !p.batch.ending {
 		p.setLate(true)
 	}
 	p.mu.Unlock()
@@ -147,5 +147,10 @@ func (p *pipeline) atBreak() {
 func (p *pipeline) outwaited(offset uint64) bool {
 	p.server.pauses.catchUp()
 	w := p.wait.Load()
-	return w != nil && offset < w.arrived && (w.arrived == untilBreak || p.tcp.PeerClosed())
+	if w == nil || offset >= w.arrived {
+		return false
+	} else if in, secured := p.tcp.(*readAhead); secured {
+		in.catchUp()
+	}
+	return w.arrived == untilBreak || p.tcp.PeerClosed()
 }

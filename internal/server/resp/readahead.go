@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"net"
 	"os"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ type readAhead struct {
 	secure  *tls.Conn    // Nil until the handshake has ended, and once the reader has.
 	ahead   bytes.Buffer // No more than about fullSocketBytes.
 	taken   uint64       // As of the end of the latest read, since the socket's own count is only for whoever reads.
+	used    uint64       // TLS has asked the socket for more after so many bytes.
 	reading bool         // Someone is within secure.Read.
 	wanted  bool         // The reader is back, and goes on by itself.
 	err     error        // What follows ahead. It is never a timeout.
@@ -74,7 +76,7 @@ func (r *readAhead) Input() (arrived, unread uint64) {
 	return arrived, unread + uint64(r.ahead.Len())
 }
 
-// PeerClosed does not wait for what it has begun to read. All who ask do so again and again.
+// PeerClosed does not wait for what it has begun to read. Whoever asks only once calls catchUp first.
 func (r *readAhead) PeerClosed() bool {
 	r.mu.Lock()
 	ended := r.err != nil
@@ -84,6 +86,31 @@ func (r *readAhead) PeerClosed() bool {
 	}
 	r.mu.Unlock()
 	return ended || r.watched.PeerClosed()
+}
+
+// catchUp waits until all that has arrived has been read ahead, or as much as may be. It is for the reader, and does not wait for the client.
+func (r *readAhead) catchUp() {
+	arrived, _ := r.watched.Input()
+	r.PeerClosed()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.reading && r.used < arrived {
+		r.changed.Wait()
+	}
+}
+
+// beneath is the socket as TLS reads it.
+type beneath struct {
+	net.Conn
+	in *readAhead
+}
+
+func (c beneath) Read(b []byte) (int, error) {
+	c.in.mu.Lock()
+	c.in.used = c.in.watched.Taken()
+	c.in.changed.Broadcast()
+	c.in.mu.Unlock()
+	return c.Conn.Read(b)
 }
 
 func (r *readAhead) fill() {

@@ -137,3 +137,33 @@ func TestAWriteThatIsSentAgainToAnotherNodeDoesNotApplyTwice(t *testing.T) {
 		}
 	})
 }
+
+// A closedSocket has a close that its reader has yet to meet.
+type closedSocket struct{ watched }
+
+func (closedSocket) PeerClosed() bool { return true }
+
+// As the node wakes, the leader's answer and the client's close are both there, and the reply may leave before any timer has fired.
+func TestABatchThatEndsAsItsNodeWakesIsRemembered(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		answer := make(chan struct{})
+		d := open(t, func(d *frontend) {
+			d.fake.before = func(wire.Request, time.Duration) error { <-answer; return nil }
+		})
+		first := d.dial()
+		first.send("INCR n")
+		time.Sleep(moment)
+		d.pauses.mu.Lock()
+		for p := range d.pauses.pipes {
+			p.mu.Lock()
+			p.sent.began, p.tcp = p.sent.began.Add(-rubyTimeout), closedSocket{p.tcp}
+			p.mu.Unlock()
+		}
+		d.pauses.mu.Unlock()
+		close(answer)
+		time.Sleep(moment)
+		first.Close()
+		d.dial().script("INCR n => -UNKNOWN")
+		d.dial().script("GET n => '1'")
+	})
+}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"strings"
@@ -68,6 +69,38 @@ func TestANodeThatWakesRunsNoRedisWriteWhoseClientHasGivenUp(t *testing.T) {
 		c.wait("--even")
 		if reply := ask(idle, "SET warm 2"); reply != "+OK\r\n" {
 			t.Errorf("after a pause of %v, a connection that was idle gets %q", pause, reply)
+		}
+	}
+}
+
+// Such a client keeps its socket open until the node has answered its close.
+func TestANodeThatWakesRunsNoWriteWhoseClientHasClosedOnlyItsTLS(t *testing.T) {
+	needsCores(t, 2)
+	s := secured{cluster: start(t, localcluster.Options{Nodes: 1, TLS: true})}
+	s.run("certs", "client", "worker", "--role", "read-write", "--ca", s.AuthorityDir())
+	var conns []*tls.Conn
+	for range 10 {
+		conn, err := tls.Dial("tcp", s.Node(0).RESP, s.as(t, "worker"))
+		check(t, err)
+		defer conn.Close()
+		check(t, conn.SetDeadline(time.Now().Add(hangTimeout)))
+		fmt.Fprint(conn, "PING\r\n")
+		_, err = bufio.NewReader(conn).ReadString('\n')
+		check(t, err)
+		conns = append(conns, conn)
+	}
+	freeze(t, s.Node(0))
+	for i, conn := range conns {
+		fmt.Fprintf(conn, "SET %d old\r\n", i)
+		if i > 0 {
+			check(t, conn.CloseWrite())
+		}
+	}
+	time.Sleep(time.Second)
+	s.Node(0).Resume()
+	for i, conn := range conns {
+		if reply, _ := bufio.NewReader(conn).ReadString('\n'); (reply == "+OK\r\n") != (i == 0) {
+			t.Errorf("client %d gets %q, and only the first still waits", i, reply)
 		}
 	}
 }
