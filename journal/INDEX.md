@@ -229,6 +229,7 @@ Written by `go run ./tools/journal`.
 
 ## Open bugs
 - [`bench crowd` fails requests when its thousand clients restart](bugs/a-crowd-outruns-its-cores.md)
+- [A busy node whose host takes a third of its cores fails requests until it is relieved](bugs/a-host-takes-cores-and-requests-fail.md)
 - [A queue that a split has parted stays 26 times slower](bugs/a-parted-queue-stays-slow.md)
 - [A library that times out in a failover applies a write twice, or loses its `WATCH`](bugs/a-resend-after-a-timeout.md)
 - [A tray that is cut short is salvaged again and again](bugs/a-short-tray-is-salvaged-for-ever.md)
@@ -269,6 +270,7 @@ Written by `go run ./tools/journal`.
 ## Closed bugs
 - [One burst leaves publishing 40 times slower](bugs/a-burst-slows-publishing-for-good.md)
 - [A blocked pop ran for a client whose close was stuck behind its commands](bugs/a-close-behind-a-full-socket.md)
+- [A node that gets its leaders back fails reads for minutes](bugs/a-cold-node-fails-reads.md)
 - [`--convert` filled a nearly full disk](bugs/a-conversion-fills-the-disk.md)
 - [While one client's watch kept failing, nobody could write another key](bugs/a-failing-watch-bars-writes.md)
 - [A hot range stays on a node that is too weak for it](bugs/a-hot-range-stays-on-a-weak-node.md)

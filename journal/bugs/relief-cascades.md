@@ -8,6 +8,6 @@ Old nodes were elected 88,900 times, where the growth has 28,000 leaders to hand
 **Cause.** A node whose host took some of its cores lost its weight, and `evictLeader` gave its leaders to any voter with a weight, without waiting for a cache. A node has about eight peers.
 Those read files ten times as often, their credit fell to 6%, and they were relieved in turn. Their loops were under half busy throughout, which passed for ample room.
 
-**Fix.** [Relief spares its heirs](../decisions/relief.md).
+**Fix.** [Relief spares its heirs](../decisions/relief.md). Old nodes are now elected 11,000 to 20,000 times. [Single weak nodes still fail requests](a-host-takes-cores-and-requests-fail.md).
 
 **Tests.** `TestReliefOverloadsNoHeir` in the simulator, with the kept bug `sick-node-is-evicted`; `TestHeirsGetOnlyWhatTheyHaveRoomFor`; `TestIdleNewcomersMakeNoBusyNodeLate`; and [runs at full size](../measurements/full-on-six-cores.md).

@@ -8,6 +8,6 @@ The mean old node's loops went from 1.3 s of work a second to 2.0, and ten nodes
 **Cause.** A client that had waited 100 ms for the followers of one range left *all* its reads to the leaders for a second. That was meant for a client that is itself behind.
 Among 48 nodes some pair is late whenever the cluster is near its limit, and the extra work made more pairs late.
 
-**Fix.** The client rests only from the followers that did not answer. One that is itself behind soon rests from all of them.
+**Fix.** The client rests only from the followers that did not answer. One that is itself behind soon rests from all of them. In the third run an old node confirmed 46 reads a second before the join, and at most 1,250 as the growth began.
 
 **Test.** `TestSilentFollowersLeaveOtherRangesReadsAlone`.

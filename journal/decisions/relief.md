@@ -14,6 +14,7 @@ A cached read costs about 4 µs and a missed one 70 to 90, and an heir's cache h
 4. **A weight stays near what its node really leads,** and a node that is prompt again keeps what it has left. A relapse doubles the wait before the weight rises.
 5. **A late node that copes is left alone** beside peers with queues. It only stops being an heir.
 6. **Late reads count** as lateness, and as a lack of room. Peers with under half of a node's replicas set no standard.
+7. **A node without room has few ranges moving,** since a move costs every voter. A busy one begins with few.
 
 ## In the simulator
 `TestReliefOverloadsNoHeir` has 14 unequal nodes, so that copysets are narrow, at three tenths of their CPU. A range that is not cached costs more to read, and three nodes lose most of their speed for 7 s. Each figure is one draw.
@@ -36,6 +37,9 @@ The first form of this test allowed only the three victims to be called slow. A 
 | Five times the peers' delay is always worth relief | The first run at full size. Hosts took 2.5 to 3.4 cores of seven machines for minutes. They were 40 to 60 ms late with 900 leaders or with none, and kept all their credit. Five to seven nodes were excused at a time, and each relief left the rest uneven | Rule 5 |
 | A node that is somewhat late should get no more than an even share | The same run: with some nodes spared, it stayed 6% below the others for good | It takes its part, up to 12% |
 | An heir's planned leaders show its load | In the simulator one reached 12 of a share of 7, since those that it was passing on still waited for warmth | Those count until they have left |
+| One report of a second's delay shows that a node is stuck | The second run at full size: 785 leaders went to one cold heir | It must last 1.5 s |
+| A wait for warmth need only give way after its first second | Seed 1395 of the simulator. The system range changed its leader every second, and each order to repair it met such a wait | A repair ends any |
+| While balancing can pass leaders on, heirs need go no more than 3% over their shares | In a model of 30 → 36 nodes, the cluster then never settled | They take up to 12% |
 | To reset `done`, and wait for 20 s with a longer expiry in the planner, is enough | An earlier trial. It ended the cliff on one machine, but kept ranges from repairs for 23 s | Rule 2 |
 
 Not built: a budget of leaders a second for each heir, since warming already is one. Nor credit of their own for reads that miss. A client cannot tell which will, so that needs a change of the protocol.
