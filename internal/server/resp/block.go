@@ -36,6 +36,9 @@ const (
 func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 	p, began := c.pipe, time.Now()
 	cmd.atom.behindWrite = p.amidBatch()
+	if c.last { // A run has its reply before the command is submitted, and that reply may end the batch.
+		p.atBreak()
+	}
 	if err := wait.Pin(c.readKey); err != nil {
 		return refusing(tryAgain + " " + router.Reason(err))
 	}

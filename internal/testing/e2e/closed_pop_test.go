@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"bufio"
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -85,4 +87,33 @@ func awaitBlocked(t *testing.T, db *redis.Client, count int) {
 		}
 		return nil
 	})
+}
+
+// Workers connect again after a close, and some exit at an error.
+func TestAShutdownClosesAWorkerWhoseLastPopBroughtAJob(t *testing.T) {
+	needsCores(t, 2)
+	c := start(t, localcluster.Options{Nodes: 1})
+	db := c.port(c.Node(0))
+	var workers []*bufio.Reader
+	for i := range 10 {
+		worker, err := net.Dial("tcp", c.Node(0).RESP)
+		check(t, err)
+		defer worker.Close()
+		check(t, worker.SetDeadline(time.Now().Add(hangTimeout)))
+		db.says("1", "rpush", key(i), "job")
+		fmt.Fprintf(worker, "BLPOP %s 0\r\n", key(i))
+		replies := bufio.NewReader(worker)
+		for line := ""; line != "job\r\n"; check(t, err) {
+			line, err = replies.ReadString('\n')
+		}
+		fmt.Fprintf(worker, "BLPOP %s 0\r\n", key(i))
+		workers = append(workers, replies)
+	}
+	awaitBlocked(t, db.Client, len(workers))
+	check(t, c.Node(0).Stop(testContext(t)))
+	for _, replies := range workers {
+		if rest, _ := io.ReadAll(replies); len(rest) > 0 {
+			t.Errorf("a worker gets %q", rest)
+		}
+	}
 }
