@@ -253,6 +253,7 @@ Written by `go run ./tools/journal`.
 - [A nearly full node fills its disk with log, and stays full](bugs/log-retention-fills-a-nearly-full-disk.md)
 - [Transactions that write, and return megabytes, end as `UNKNOWN` in a crowd](bugs/long-replies-end-transactions-unknown.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
+- [A missing subcommand or function still lets the rest of a transaction commit](bugs/missing-parts-tear-a-transaction.md)
 - [A nearly full voter refuses the only copy, which takes it for a learner](bugs/only-copy-takes-a-voter-for-a-learner.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [phpredis returns `false` for a failed command that answers with an array](bugs/phpredis-returns-false-for-a-failed-array.md)
@@ -849,6 +850,7 @@ Written by `go run ./tools/journal`.
 - [An orderly restart applied part of a pipeline twice](bugs/stop-doubles-a-pipeline.md)
 - [SIGTERM dropped the replies to commands that it had applied](bugs/stop-drops-replies.md)
 - [A node that stops gave go-redis refusals that it does not retry](bugs/stop-is-taken-for-a-stream.md)
+- [A planned stop gave `TRYAGAIN` to every worker whose last pop had brought a job](bugs/stop-refuses-a-busy-worker.md)
 - [A leader whose clock stands still gives stale reads](bugs/stopped-clock-breaks-a-lease.md)
 - [An increment applied twice after its client's clock had stood still](bugs/stopped-clock-repeats-a-write.md)
 - [A write applied twice if its client's clock stood still, and no other node showed that](bugs/stopped-clock-without-witness.md)

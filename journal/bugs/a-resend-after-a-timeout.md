@@ -31,3 +31,7 @@ Each batch hashes its first command.
 **Why another node cannot tell.** The resend arrives within a millisecond of the close. So nodes would have to announce every late batch to all others beforehand, just when the cluster is in trouble, or ask all at every new connection. Neither was built.
 
 **Tests.** `TestAWriteThatIsSentAgainAfterATimeoutDoesNotApplyTwice` and `TestATransactionThatGoesOnAfterATimeoutKeepsItsWatch` failed before. `TestAWriteThatIsSentAgainToAnotherNodeDoesNotApplyTwice` shows what is open.
+
+**An independent test found a second open case.** Only a new connection, or a pipeline, is compared with the late batches. A resend on a connection that a pool has used before counted twice in 2 rounds of 3, on the same node, with bare sockets.
+To compare every command would also refuse the program's own next, equal one for a second. That was not tried.
+That test also showed that the threads of the script behind the table above shared one connection, so its counts are too low. Its own copy found [a resend that slipped through](resend-slips-through-a-pause.md).

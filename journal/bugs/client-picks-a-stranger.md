@@ -21,3 +21,5 @@ By reading, `backup` and `drain` could go astray too, and a command could change
 **What stays.** If only strangers answer, nothing tells a client that they are.
 
 **Tests.** `TestClientsAndCommandsRefuseAListWithTwoClusters`, and `TestAListIsComparedWithoutWaitingLongForTheDead` in virtual time.
+
+**An independent test** delayed the one right address of three, and had two strangers agree. 14 of 20 puts then went to those, after the wait of 0.1 s. The manual had named only the longer wait, and now has both.

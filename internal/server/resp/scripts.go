@@ -141,7 +141,9 @@ func buildEval(c *conn, args [][]byte) *command {
 	}
 	if c != nil {
 		if _, _, err := scripts.load(args[0], c.await); err != nil {
-			return refusing(err.Error())
+			refused := refusing(err.Error())
+			refused.fitForRedis = len(args[0]) > script.MaxSourceBytes
+			return refused
 		}
 	}
 	return programOn(1)(nil, args[2:2+n])
@@ -189,7 +191,7 @@ func evalWith(access Access) routine {
 			return within.do(args)
 		}})
 		// A script may probe for a command, and do without. One that fails after that has been cut short where Redis would have gone on.
-		if text, failed := bytes.CutPrefix(reply, []byte("-ERR ")); failed && within.lacked {
+		if text, failed := bytes.CutPrefix(reply, []byte("-ERR ")); failed && (within.lacked || script.NamesAMissingGlobal(text)) {
 			return nil, unlikeRedis(bytes.TrimSpace(text))
 		}
 		return reply, err

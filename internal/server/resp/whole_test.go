@@ -7,6 +7,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/server/script"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // Redis carries out each of these, so no program expects the commands beside one to commit without it.
@@ -68,4 +70,28 @@ func TestAScriptThatFailsOnACommandThatDroverLacksChangesNothing(t *testing.T) {
 		c.expect("1")
 	}
 	c.script("SET job kept => OK\nmulti => OK\nHSET new f v => QUEUED\nDEL job => QUEUED\nexec => -EXECABORT\nGET job => 'kept'")
+}
+
+func TestAScriptThatRedisWouldRunDiscardsItsTransactionIfDroverCannot(t *testing.T) {
+	c := open(t, nil).dial()
+	for _, source := range []string{strings.Repeat(" ", script.MaxSourceBytes) + "return 1", "return struct.pack('B', 1)", "return loadstring('return 1')()", "return coroutine.running()"} {
+		c.script("SET job kept => OK")
+		c.sendRaw(encode("multi") + encode("DEL", "job") + encode("EVAL", source, "0") + encode("exec"))
+		c.expect("OK", "QUEUED", "QUEUED")
+		c.expectError(source[len(source)-8:])
+		c.script("GET job => 'kept'")
+	}
+}
+
+func TestAMissingSubcommandOrFunctionLeavesAScriptWithoutEffect(t *testing.T) {
+	if knownbug.Expect(t, "missing-parts-tear-a-transaction", "want 'kept'") {
+		return
+	}
+	c := open(t, nil).dial()
+	for _, lacking := range []string{"redis.call('xinfo', 'groups', 's')", "cjson.new()"} {
+		c.script("SET job kept => OK")
+		c.sendRaw(encode("EVAL", "redis.call('del', 'job') return "+lacking, "0"))
+		c.expect("-ERR")
+		c.script("GET job => 'kept'")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"regexp"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -37,7 +38,7 @@ func newMachine() *machine {
 	l.Env = m.freeze(l.NewTable())
 	m.freeze(m.globals).RawSetString("_G", l.Env)
 	m.globals.Metatable = l.SetFuncs(l.NewTable(), map[string]lua.LGFunction{"__index": func(l *lua.LState) int {
-		l.RaiseError("Script attempted to access nonexistent global variable '%.100s'", l.ToString(2))
+		l.RaiseError(noGlobal+"'%.100s'", l.ToString(2))
 		return 0
 	}})
 	guard := l.SetFuncs(m.freeze(l.NewTable()), map[string]lua.LGFunction{"__newindex": m.owning(nil)})
@@ -203,3 +204,8 @@ func (m *machine) openMath(module *lua.LTable) {
 	t.RawSetString("pi", lua.LNumber(math.Pi))
 	t.RawSetString("huge", lua.LNumber(math.Inf(1)))
 }
+
+const noGlobal = "Script attempted to access nonexistent global variable "
+
+// NamesAMissingGlobal reports whether a script's error is that for a global which Redis has.
+var NamesAMissingGlobal = regexp.MustCompile(noGlobal + `'(struct|coroutine|load|loadstring|os)'`).Match
