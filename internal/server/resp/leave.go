@@ -49,7 +49,7 @@ func (p *pipeline) setKeeps(keeps bool) {
 func (p *pipeline) amidBatch() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.batch.wrote
+	return p.batch.wrote && !p.batch.ending
 }
 
 func (c *conn) leaving() bool { return c.ctx.Err() != nil || c.pipe.account.Dismissed() }
