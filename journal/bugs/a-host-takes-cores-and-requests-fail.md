@@ -13,4 +13,4 @@ Status: open.
 
 **Tried:** charging reads by their CPU time. The node then served its reads and failed writes, so that was removed.
 
-**No test on one machine shows it yet.** `TestReliefOverloadsNoHeir` has spells of 7 s, which is too short for a request to fail.
+**Test.** `TestNoRequestFailsWhileSlowNodesAreRelieved`, with `-heavy-bugs`. Three simulated nodes have an eighth of their speed for 16 s, and 331 requests fail.

@@ -22,7 +22,7 @@ The builds were rebased before they landed, so the reports name other hashes. Th
 | Of those, at the worst load machine | | 812,763 | 1,983 | 106,348 |
 | Longest stall, s | 37 | 9.9 | 13 | 24 |
 | Old nodes were elected, in the moves | 88,900 | 19,771 | 15,432 | 11,304 |
-| Most leaders on a node | 2,736 | 1,667 | 2,558 | 1,858 |
+| Most leaders on a node | Over 2,700 | 1,667 | 2,558 | 1,858 |
 | Called slow | 43 | 19 | 21 | 16 |
 | First even; even for good, s | 237; never | 174; never | 157; 285 | 172; **172** |
 | Excused as slow at once, after the moves | | 5 to 7 | Up to 3 | Up to 4 |

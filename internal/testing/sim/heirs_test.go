@@ -8,6 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // chargeCold makes a read dear if its leader's node has not cached the range.
@@ -35,6 +36,24 @@ func (l *openLoad) leaders() (counts []int) {
 // If a node's leaders then all go to its few heirs, those are cold and late, and are relieved in turn.
 func TestReliefOverloadsNoHeir(t *testing.T) {
 	t.Parallel()
+	relieveBesideColdHeirs(t, 4.5, 7*time.Second, func(l *openLoad, s spell) {
+		l.require(l.coldReads < len(l.requests)/50, "%d of %d requests are cold reads", l.coldReads, len(l.requests))
+		l.require(s.failed+s.unknown == 0 && s.p99 < time.Second, "%d requests fail, and p99 is %v", s.failed+s.unknown, s.p99)
+	})
+}
+
+// The hosts take more, and for longer than a client tries.
+func TestNoRequestFailsWhileSlowNodesAreRelieved(t *testing.T) {
+	if knownbug.ExpectHeavy(t, "a-host-takes-cores-and-requests-fail", `\d+ requests fail before`) {
+		return
+	}
+	relieveBesideColdHeirs(t, 8, 16*time.Second, func(l *openLoad, s spell) {
+		l.require(s.failed+s.unknown == 0, "%d requests fail before the nodes are relieved", s.failed+s.unknown)
+	})
+}
+
+// relieveBesideColdHeirs makes three nodes so many times slower for a while, and has judge look at what came of it.
+func relieveBesideColdHeirs(t *testing.T, slower float64, lasts time.Duration, judge func(*openLoad, spell)) {
 	draw := *scriptDraw
 	const nodes, share = 14, 7
 	p := plainProfile(nodes)
@@ -53,8 +72,8 @@ func TestReliefOverloadsNoHeir(t *testing.T) {
 		c.profile.warm, l.coldWork = 25*time.Second/share, 20*proposalWork
 		for i, from := range []time.Duration{2 * time.Second, 3 * time.Second, 8 * time.Second} {
 			n := c.nodes[5*i+1]
-			c.after(from, func() { n.speed /= 4.5 })
-			c.after(from+7*time.Second, func() { n.speed *= 4.5 })
+			c.after(from, func() { n.speed /= slower })
+			c.after(from+lasts, func() { n.speed *= slower })
 		}
 		led, changes, most := map[ranges.RangeID]ranges.NodeID{}, 0, 0
 		c.every(250*ms, func() {
@@ -73,8 +92,7 @@ func TestReliefOverloadsNoHeir(t *testing.T) {
 		s := l.between(0, forever)
 		t.Logf("%d nodes are called slow; %d changes of leader, and at most %d on a node; %d cold reads; p99 is %v; %d attempts are refused, and %d requests fail",
 			l.calledSlow, changes, most, l.coldReads, s.p99.Round(ms), c.counts[refusedAttempt], s.failed+s.unknown)
-		l.require(l.coldReads < len(l.requests)/50, "%d of %d requests are cold reads", l.coldReads, len(l.requests))
-		l.require(s.failed+s.unknown == 0 && s.p99 < time.Second, "%d requests fail, and p99 is %v", s.failed+s.unknown, s.p99)
+		judge(l, s)
 	})
 	if result.Violation != nil {
 		t.Error(result.Violation)
