@@ -780,6 +780,7 @@ Written by `go run ./tools/journal`.
 - [rueidis and valkey-go served stale reads from their caches](bugs/rueidis-caches-a-read.md)
 - [Saving a revocation made every password fail for a moment](bugs/saving-a-revocation-voids-passwords.md)
 - [A pipelined scan passes a write that got `TRYAGAIN`](bugs/scan-passes-a-refusal.md)
+- [Scouting failed scripts that would have succeeded without it](bugs/scouting-fails-sound-scripts.md)
 - [A script whose outcome was unknown was sent again, and counted twice](bugs/script-in-doubt-counts-twice.md)
 - [A script whose load was in doubt could survive `SCRIPT FLUSH`](bugs/script-load-survives-a-flush.md)
 - [A script that changes two busy keys can fail, and holds up others](bugs/script-on-two-busy-keys-fails.md)

@@ -16,6 +16,7 @@ a loser moved to the queue of the raced key if all beside it declared that, and 
 **Progress.** A turn keeps its number until its first program has ended, and so becomes the lowest. Then it can lose only on a key that it has not used before, which it claims next.
 
 **Scouting** is for the other cause. A run that has waited 25 ms for single reads takes further keys for missing, and notes them. They are read together, and it begins again on what it has read.
+At first that [failed some scripts](../bugs/scouting-fails-sound-scripts.md). Now scouting has a budget, and its keys, like a footprint's, are only hints.
 
 ## What a trial showed, and what differs from it
 A throwaway patch on 0.5.0 confirmed the design, and these findings are its own:
