@@ -17,7 +17,7 @@ The same mistake was in five places, and each has a script and a kept bug:
 | The read is of another range of the transaction | The `Decide` needs a witness, which is asked for beside the `Prepare`s | `txn_frozen_home_keeps_a_deadline` |
 | The frozen node only passes the write on | It takes its loss off the deadline | `frozen_forwarder_keeps_a_deadline` |
 
-The simulator now holds every punctual write to its deadline (`operation.settledBy`), at any drift. It allows what was lost, and no more, only in the cases of the last section.
+The simulator now holds every punctual write to its deadline (`operation.settledBy`), at any drift. It allows what was lost, and no more, only in the cases of the last section, which it [takes widely](../decisions/checking-late-writes.md).
 
 ## Designs that lost
 They were reasoned through, and not built.

@@ -116,6 +116,15 @@ func expiryOf(put *Op) *Op {
 	return &Op{Client: put.Client, Call: at, Return: at, Kind: wire.CompareAndDelete, Key: put.Key, Expected: put.Value}
 }
 
+// Reads reports whether op, which is an answered get or scan, says what key holds.
+func (op *Op) Reads(key string) bool {
+	if op.Kind != wire.Scan {
+		return op.Key == key
+	}
+	end := scanEnd(op)
+	return op.Key <= key && (end == "" || key < end)
+}
+
 // scanEnd returns the key before which an answered scan saw everything.
 func scanEnd(scan *Op) string {
 	switch n := len(scan.Pairs); {

@@ -54,13 +54,17 @@ func (c *cluster) checkHistory(lost ...string) {
 	}
 	reads, nextEnds, applied := len(ops), map[string]time.Duration{}, map[*operation]bool{}
 	effects := slices.DeleteFunc(c.ledger.replay(), func(e effect) bool { return unjudged[e.id] })
-	overtaken, lastCalls := make([]time.Duration, len(effects)), map[string]time.Duration{}
+	logged, lastLogged := make([]loggedCalls, len(effects)), map[string]loggedCalls{}
 	for i, e := range effects {
 		op := writes[e.id]
-		overtaken[i] = lastCalls[string(op.req.Key)]
-		if op.req.Op != wire.OrderedGet {
-			lastCalls[string(op.req.Key)] = max(overtaken[i], op.applied(&e.resp, forever).Call)
+		last := lastLogged[string(op.req.Key)]
+		logged[i].read = last.read
+		if call := op.applied(&e.resp, forever).Call; op.req.Op == wire.OrderedGet {
+			last.read = max(last.read, call)
+		} else {
+			last.write = max(last.write, call)
 		}
+		logged[i].write, lastLogged[string(op.req.Key)] = last.write, last
 	}
 	for i, e := range slices.Backward(effects) {
 		op := writes[e.id]
@@ -76,7 +80,7 @@ func (c *cluster) checkHistory(lost ...string) {
 			end = c.now
 		}
 		if op.punctual { // After its deadline, every read tells for good.
-			end = min(end, op.settledBy(overtaken[i]))
+			end = min(end, op.holdToDeadline(logged[i], ops[:reads]))
 		}
 		write := op.applied(&e.resp, end)
 		nextEnds[write.Key] = write.Return

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // This file has the faults in which a node's clock loses time.
@@ -57,11 +59,35 @@ func (c *cluster) mostLost(nodes []*node, from, until time.Duration) (lost time.
 	return lost
 }
 
-// settledBy returns by when a punctual write has applied, if it ever does. That is its deadline, whatever time any one node has lost.
-// It is later, by no more than was lost, only if no other clock could show the loss, or up to the call of a write that was logged ahead of it.
-func (op *operation) settledBy(overtaken time.Duration) time.Duration {
+// loggedCalls are the latest calls in a key's log, up to a write: of a read ahead of it, and of a write, which may be itself.
+type loggedCalls struct{ read, write time.Duration }
+
+// holdToDeadline returns by when a punctual write has applied. A leader that has lost time may yet log it after its deadline, before any
+// follower has spoken. Every read that began after the deadline must then have waited for it, so their calls are moved behind it.
+func (op *operation) holdToDeadline(logged loggedCalls, reads []lincheck.Op) time.Duration {
+	told, latest := op.settledBy()
+	end := min(logged.write, latest)
+	if end <= told {
+		return told
+	}
+	op.c.count("write-logged-after-its-deadline")
+	missed := logged.read > told
+	for i := range reads {
+		if read := &reads[i]; told < read.Call && read.Call <= end && read.Reads(string(op.req.Key)) {
+			read.Call, missed = end+1, missed || read.Return <= end
+		}
+	}
+	if missed {
+		op.c.violated(Linearizable, "%s applies, although a read has missed it after its deadline", describeRequest(&op.req))
+	}
+	return end
+}
+
+// settledBy returns from when reads tell for good whether a punctual write has applied, and its deadline by the slowest clock. The first
+// is its true deadline, whatever time any one node has lost. It is the second only if no other clock could show the loss.
+func (op *operation) settledBy() (told, latest time.Duration) {
 	c, deadline := op.c, op.start+op.lasts
-	latest := deadline
+	latest = deadline
 	for _, n := range c.nodes {
 		end := op.start + n.slowestTime(op.lasts)
 		for _, s := range c.slowSpells { // In order of their beginnings.
@@ -83,9 +109,9 @@ func (op *operation) settledBy(overtaken time.Duration) time.Duration {
 		}
 	}
 	if op.lone || losers > 1 || slices.ContainsFunc(c.starts, func(at time.Duration) bool { return at <= latest && at+time.Second > op.start }) {
-		return latest
+		return latest, latest
 	}
-	return max(deadline, min(overtaken, latest))
+	return deadline, latest
 }
 
 // leastGainPPM returns what n's clock gains outside its slow spells, if that is a loss.
