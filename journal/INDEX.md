@@ -19,6 +19,7 @@ Written by `go run ./tools/journal`.
 - [Reads that miss the row cache](decisions/cheap-misses.md)
 - [What a moved byte costs](decisions/cheap-snapshots.md)
 - [A check of cost, by counts](decisions/check-of-cost.md)
+- [How the simulator checks a write that is logged after its deadline](decisions/checking-late-writes.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
 - [Redis collections as counted trees of ordinary keys](decisions/collections.md)
@@ -234,6 +235,7 @@ Written by `go run ./tools/journal`.
 - [A library that times out in a failover applies a write twice, or loses its `WATCH`](bugs/a-resend-after-a-timeout.md)
 - [A tray that is cut short is salvaged again and again](bugs/a-short-tray-is-salvaged-for-ever.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
+- [With one node down, one wrong date of three wins the median](bugs/absent-peer-shares-lost-time.md)
 - [A bad block costs the replica next to it, at some long bounds](bugs/bad-block-costs-a-neighbour-at-a-long-bound.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
@@ -248,6 +250,7 @@ Written by `go run ./tools/journal`.
 - [Large reads hold up the other clients of a Redis port](bugs/large-reads-hold-up-a-redis-port.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
 - [An election that needs a very late voter takes over 5 s](bugs/late-voter-needs-over-five-seconds.md)
+- [A write that is past its deadline can overwrite a later one, as a frozen leader wakes](bugs/late-write-follows-a-later-one.md)
 - [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)
 - [On cores that are shared, writers of large values still hold up a light client](bugs/light-client-waits-among-large-writers.md)
 - [A nearly full node fills its disk with log, and stays full](bugs/log-retention-fills-a-nearly-full-disk.md)
