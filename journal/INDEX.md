@@ -774,6 +774,7 @@ Written by `go run ./tools/journal`.
 - [An old client's first write in doubt waits at a follower that has restarted](bugs/retry-waits-at-a-restarted-follower.md)
 - [A callback of `Client.Start` that tried again could overflow its stack](bugs/retrying-callback-overflows-its-stack.md)
 - [A node that was down while its peers were replaced never comes back](bugs/returning-node-finds-nobody.md)
+- [A limited client's reverse scan got stuck at a range's start](bugs/reverse-scan-stuck-behind-a-veil.md)
 - [A revoked certificate worked again during a change of authority](bugs/revoked-certificate-comes-back.md)
 - [Rewrites of long values in many ranges take a node to twice its memory](bugs/rewrites-in-many-ranges-exhaust-a-node.md)
 - [A rollout on Kubernetes does not wait for a pod that is down](bugs/rollout-with-a-pod-down.md)

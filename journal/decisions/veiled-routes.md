@@ -20,7 +20,7 @@ A client that looks up a key a second time gets a route that begins just below t
 - A refusal carried the range's own span. The client took that into an entry that it kept under another start, and then refreshed the wrong key. Such a refusal now teaches only the leader.
 - A range that holds two prefixes was shown once. A stale entry at the second was then never shadowed.
 
-The last design passed 20,000 seeds of 200 changes each, with nodes whose map or grant lags.
+The last design passed 20,000 seeds of 200 changes each, with nodes whose map or grant lags. But its keys were all short, and [a reverse scan got stuck](../bugs/reverse-scan-stuck-behind-a-veil.md). A made-up key is now longer than any true one.
 
 **Cost.** A limited client has an entry for each prefix in a range. After a grant has changed, its first request for a key may take a few more tries. Others pay a test for nil in each refusal.
 At first the hook took pointers to the request and the answer, which cost every get two allocations. The check of cost showed that.

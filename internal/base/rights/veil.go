@@ -18,15 +18,13 @@ import (
 type View struct {
 	Readable ranges.Spans
 	Version  uint64 // It rises with every change of Readable.
-	MaxKey   int    // The length of the longest start that a client could ask about.
+	MaxKey   int    // The length of the longest key by which a request is routed.
 }
 
-// pad sorts after nearly every rest of a key.
-const pad = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xffveil"
-
-// veil returns a start for d that is just less than key, whose last byte must not be zero.
+// veil returns a start for d that is less than key, whose last byte must not be zero. It is longer than any request's key,
+// so none lies between the two: such a key could be in another range, and no later veil would shadow this one for it.
 func (v View) veil(key string, d *ranges.Descriptor) string {
-	veil := []byte(key + pad)
+	veil := []byte(key + strings.Repeat("\xff", v.MaxKey-len(key)))
 	veil[len(key)-1]--
 	for _, n := range []uint64{v.Version, uint64(d.Generation), uint64(d.ID)} {
 		veil = binary.BigEndian.AppendUint64(veil, n)
@@ -34,13 +32,17 @@ func (v View) veil(key string, d *ranges.Descriptor) string {
 	return string(veil)
 }
 
-// unveil returns the key below which a veil lies, and its range. Any other key comes back as it is, with no range.
-func unveil(key string) (string, ranges.RangeID) {
-	stem, found := strings.CutSuffix(key[:max(len(key)-3*8, 0)], pad)
-	if !found || stem == "" || stem[len(stem)-1] == 0xff {
-		return key, 0
+// unveil returns the key below which a veil lies, and its range. Any other key comes back with no range, cut to MaxKey.
+func (v View) unveil(asked string) (string, ranges.RangeID) {
+	key := asked[:min(len(asked), v.MaxKey)]
+	if len(asked) == v.MaxKey+3*8 {
+		for i := len(key) - 1; i >= 0; i-- {
+			if key[i] != 0xff {
+				return key[:i] + string([]byte{key[i] + 1}), ranges.RangeID(binary.BigEndian.Uint64([]byte(asked[len(asked)-8:])))
+			}
+		}
 	}
-	return stem[:len(stem)-1] + string([]byte{stem[len(stem)-1] + 1}), ranges.RangeID(binary.BigEndian.Uint64([]byte(key[len(key)-8:])))
+	return key, 0
 }
 
 // foreign is the ID of the range that does not exist.
@@ -77,9 +79,9 @@ func (v View) Hint(r ranges.Route, key string, sentTo ranges.RangeID) *ranges.Ro
 }
 
 // Routes answers a lookup of key. from returns the true routes from a key on. A client insists if its own have led it astray,
-// and then gets one that begins at the key, or just below it.
+// and then gets one that begins just below the key, unless its range begins later than that.
 func (v View) Routes(asked string, limit int, insists bool, from func(key string) []ranges.Route) (shown []ranges.Route) {
-	key, veiled := unveil(asked)
+	key, veiled := v.unveil(asked)
 	gaps, first := v.Readable.Complement(), sync.OnceValue(func() []ranges.Route { return from("") })
 	for at, more := key, true; more && len(shown) < limit; {
 		var next []ranges.Route
@@ -103,10 +105,13 @@ func (v View) Routes(asked string, limit int, insists bool, from func(key string
 	case veiled == d.ID:
 		d.Span.Start = asked // The client's entry still holds, and takes the news.
 	case !insists && veiled == 0, key == d.Span.Start && veiled == 0:
-	case d.ID == foreign || key[len(key)-1] == 0 || len(key)+len(pad)+3*8 > v.MaxKey:
+	case d.ID == foreign:
 		d.Span.Start = key
 	default:
-		d.Span.Start = max(v.veil(key, d), d.Span.Start)
+		// No veil fits just below a key that ends in zero, and a route that began at the key could never be shadowed.
+		if stem := strings.TrimRight(key, "\x00"); stem != "" {
+			d.Span.Start = max(v.veil(stem, d), d.Span.Start)
+		}
 	}
 	return shown
 }

@@ -10,6 +10,9 @@ import (
 // MaxLocateRoutes is the most routes that one Locate may ask for.
 const MaxLocateRoutes = 1024
 
+// maxStartBytes limits the key of a Locate. A client asks about the starts of its routes, and those that a rights.View makes up are the longest.
+const maxStartBytes = MaxBoundBytes + 3*8
+
 // A Locate asks a node where ranges are.
 type Locate struct {
 	System bool   // The system range, rather than the range of Key.
@@ -28,7 +31,7 @@ func (l Locate) Append(b []byte) []byte {
 // ReadLocate reads a locate. Its Key aliases the input.
 func ReadLocate(r *codec.Reader) Locate {
 	l := Locate{System: r.Bool(), Key: r.Bytes(), Limit: codec.Uint[uint32](r), Fresh: r.Bool()}
-	if len(l.Key) > MaxBoundBytes || l.Limit == 0 || l.Limit > MaxLocateRoutes {
+	if len(l.Key) > maxStartBytes || l.Limit == 0 || l.Limit > MaxLocateRoutes {
 		r.Fail()
 	}
 	return l

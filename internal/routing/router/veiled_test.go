@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/rights"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -22,7 +23,7 @@ type veiledWorld struct {
 	table  table
 }
 
-// secret ends every key that a range begins at.
+// secret ends most keys that a range begins at. The others may be prefixes too.
 const secret = "#secret"
 
 func (w *veiledWorld) word(most int) (word string) {
@@ -32,12 +33,29 @@ func (w *veiledWorld) word(most int) (word string) {
 	return word
 }
 
+// key returns one by which a request is routed. A scan or a DeleteRange goes on at a range's bound or just after a key, and a reverse scan just before either.
+func (w *veiledWorld) key() string {
+	key := w.word(4)
+	switch w.random.IntN(8) {
+	case 0, 1:
+		key = w.all[w.holder(key)].Span.Start
+	case 2:
+		key += strings.Repeat("\x00", 1+w.random.IntN(2))
+	case 3:
+		key = (key + strings.Repeat("\xff", wire.MaxBoundBytes))[:wire.MaxBoundBytes-w.random.IntN(50)]
+	}
+	if w.random.IntN(3) == 0 {
+		return string(wire.ScanBack(nil, []byte(key)).Key)
+	}
+	return key
+}
+
 func (w *veiledWorld) holder(key string) int {
 	return slices.IndexFunc(w.all, func(d *ranges.Descriptor) bool { return d.Span.Contains([]byte(key)) })
 }
 
 func (w *veiledWorld) change() {
-	key := w.word(3) + secret
+	key := w.word(3) + []string{secret, secret, secret, "", "\x00"}[w.random.IntN(5)]
 	i := w.holder(key)
 	w.lastID++
 	switch n := w.random.IntN(10); {
@@ -74,6 +92,11 @@ func (w *veiledWorld) checked(route ranges.Route, asked string) ranges.Route {
 }
 
 func (w *veiledWorld) lookUp(key string, limit int, fresh bool) {
+	r := codec.NewReader(wire.Locate{Key: []byte(key), Limit: 1}.Append(nil))
+	wire.ReadLocate(r)
+	if r.Err() != nil {
+		w.Fatalf("a node refuses a lookup of %d bytes", len(key))
+	}
 	for _, route := range w.view.Routes(key, limit, fresh, func(key string) (routes []ranges.Route) {
 		for _, d := range w.all[w.holder(key):] {
 			routes = append(routes, ranges.Route{Desc: d})
@@ -87,7 +110,7 @@ func (w *veiledWorld) lookUp(key string, limit int, fresh bool) {
 // askOneThatLags asks a node that still has those ranges, or that grant, before or after one that is up to date.
 func (w *veiledWorld) askOneThatLags(all []*ranges.Descriptor, view rights.View) {
 	defer func(all []*ranges.Descriptor, view rights.View) { w.all, w.view = all, view }(w.all, w.view)
-	key := w.word(4)
+	key := w.key()
 	if w.random.IntN(2) == 0 {
 		w.reach(key)
 	}
@@ -142,7 +165,7 @@ func TestVeiledRoutesLeadToEveryKey(t *testing.T) {
 				w.change()
 				w.askOneThatLags(all, view)
 				for range w.random.IntN(5) {
-					key := w.word(4)
+					key := w.key()
 					w.reach(key)
 					if w.reach(key) > 0 {
 						t.Fatalf("the way to %q is not kept", key)

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,6 +45,7 @@ func TestRoutesShowALimitedCredentialNoForeignKey(t *testing.T) {
 					t.Errorf("%v shows %q for %q", n, span, key)
 				}
 			}
+			locate(locate(key, true)[0].Desc.Span.Start, false) // A client asks again by a route's start, which may be longer than any key.
 		}
 		if a, b := locate("billing/A", false)[0].Desc, locate("billing/Z", false)[0].Desc; a.ID != b.ID {
 			t.Errorf("%v tells that a range begins between two foreign keys", n)
@@ -84,6 +86,31 @@ func TestALimitedClientFindsItsKeysAsGrantsAndRangesChange(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// A reverse scan goes on at the greatest key before a range's start, where the client has an entry from a narrower grant.
+func TestALimitedClientScansBackPastAPrefixThatItOnceHad(t *testing.T) {
+	needsCores(t, 2)
+	s, ctx := startShared(t), testContext(t)
+	keys := []string{"p/eu/1", "p/china/1", "p/a"}
+	s.run("grant", "shop", "--write", "p/eu/")
+	eventually(t, func() error { return s.db.Put(ctx, []byte(keys[0]), nil) })
+	s.run("split", "p/china/", "p/eu/")
+	s.run("grant", "shop", "--write", "p/")
+	for _, key := range keys {
+		eventually(t, func() error { return s.db.Put(ctx, []byte(key), nil) })
+	}
+	var got []string
+	for pair, err := range s.db.ScanReverse(ctx, []byte("p/"), []byte("p0"), 0) {
+		check(t, err)
+		got = append(got, string(pair.Key))
+	}
+	if !slices.Equal(got, keys) {
+		t.Errorf("the scan gives %q", got)
+	}
+	if n, err := s.db.DeleteRange(ctx, []byte("p/"), []byte("p0")); n != 3 || err != nil {
+		t.Errorf("it has deleted %d keys: %v", n, err)
 	}
 }
 
