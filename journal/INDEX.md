@@ -765,6 +765,7 @@ Written by `go run ./tools/journal`.
 - [A restore succeeded without keys that a recovery had lost](bugs/restore-trusts-lost-parts.md)
 - [A sound backup cannot be restored if its ranges' first keys are long](bugs/restore-with-long-bounds.md)
 - [A store that is copied back over its own files is not noticed](bugs/restored-store-keeps-its-seal.md)
+- [A resumed restore with `--add` brought back keys that clients had deleted](bugs/resumed-add-revives-keys.md)
 - [A resumed restore of a prefix exited with 0, and most keys were missing](bugs/resumed-prefix-restore-forgets-deletes.md)
 - [A retired store rejoins only through `--join`](bugs/retired-store-needs-join-list.md)
 - [A retired store whose `roster.json` is damaged cannot be recovered](bugs/retired-store-without-a-roster.md)

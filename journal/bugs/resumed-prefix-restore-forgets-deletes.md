@@ -8,4 +8,4 @@
 
 **Cost.** A second run reads all of the prefix's parts twice. It writes only what is lacking, and the pages of collections.
 
-**Test.** `TestARestoreOfAPrefixIsWholeIfItsTargetWasClearedAgain`. `TestAPrefixIsRestoredBesideCollections` now holds its restore between the passes and no longer kills it, since a second run would write again the pages that a wrong collector had taken.
+**Test.** `TestARestoreOfAPrefixIsWholeIfItsTargetWasClearedAgain`. `TestAPrefixIsRestoredBesideCollections` lost its kill here, since a second run would write again the pages that a wrong collector had taken. [It has that back](resumed-add-revives-keys.md), and counts the pages.

@@ -68,6 +68,7 @@ is interrupted, the same command resumes it. Clients are refused until it has fi
 
 With --prefix it loads only the keys that begin so, into a cluster that goes on serving.
 It changes no key that exists. To undo a mistake, restore --into another prefix, and compare.
+A restore of a prefix with --add cannot be resumed: give it up with --dismiss.
 
 From redis://HOST:PORT, this command itself copies the keys and their times to live.
 Stop the writers first. The password may be in the URL or in REDISCLI_AUTH.

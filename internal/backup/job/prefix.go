@@ -31,6 +31,10 @@ type PrefixRestored struct {
 	Resumed bool            `json:"resumed"`
 }
 
+// errAddEnds refuses to go on with Add. Only the run that began it knew which keys the target had.
+var errAddEnds = errors.New("a restore with --add cannot be resumed, since that would also bring back the keys that clients have deleted since it began. " +
+	"Give it up with `drover restore --dismiss`. Then restore --into another prefix and compare, or begin anew with --add if those keys may come back")
+
 // RestorePrefix loads the keys of the backup at cfg.URL that have a prefix into a cluster that serves, or begins that again.
 // It changes nothing before it has read and checked all that it will load, and never changes a key that exists.
 // Its record in the system range keeps the pages of collections from being taken for garbage.
@@ -56,7 +60,9 @@ func RestorePrefix(ctx context.Context, cfg Config, p Prefix) (PrefixRestored, e
 		return PrefixRestored{}, err
 	}
 	j.loaded.Unsure = resumed // The nodes may still be at work for the last run.
-	if err := r.loadPrefix(ctx); err != nil && resumable(err) {
+	if err := r.loadPrefix(ctx); err != nil && resumable(err) && p.Add {
+		return PrefixRestored{}, fmt.Errorf("%w; the restore is unfinished, and %w", err, errAddEnds)
+	} else if err != nil && resumable(err) {
 		return PrefixRestored{}, fmt.Errorf("%w; the restore is unfinished, and the same command finishes it", err)
 	} else if err != nil {
 		return PrefixRestored{}, err
@@ -77,14 +83,18 @@ func (r *restore) preparePrefix(ctx context.Context, p Prefix) (mine worker.Rest
 		return mine, false, err
 	case found.Whole.Backup != "":
 		return mine, false, errors.New("the restore of a whole backup is unfinished: resume that, or give it up with `drover restore --dismiss`")
+	case resumed && last.Unproven:
+		return mine, false, fmt.Errorf("a restore with %v is unfinished, and %w", last.Selection, errAddEnds)
 	case resumed && (last.Backup != r.manifest.ID || last.Selection.Prefix != p.From || last.Selection.Into != p.Into):
 		return mine, false, fmt.Errorf("a restore with %v from the backup %s is unfinished: resume that, or give it up with `drover restore --dismiss`", last.Selection, last.Backup)
+	case resumed && p.Add: // A command of 0.5.0 did not record whether it had that.
+		return mine, false, fmt.Errorf("a restore with %v is unfinished: if it began without --add, resume it so; %w", last.Selection, errAddEnds)
 	case !resumed && found.Key != nil && !p.Add:
 		return mine, false, fmt.Errorf("the cluster has keys under %q, such as %.40q: restore --into another prefix, or give --add to restore only those that it lacks", p.Into, *found.Key)
 	}
 	// An earlier run's parts are loaded again, since the operator may have cleared the prefix, or a recovery have lost keys.
 	mine = worker.Restore{
-		Backup: r.manifest.ID, Run: rand.Uint64(), Recovery: r.recovery,
+		Backup: r.manifest.ID, Run: rand.Uint64(), Recovery: r.recovery, Unproven: p.Add,
 		Selection: &worker.Selection{Prefix: p.From, Into: p.Into, Copy: tree.Copy(rand.Uint64())},
 	}
 	if found.Key != nil {

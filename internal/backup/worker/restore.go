@@ -41,6 +41,7 @@ type Restore struct {
 	// Gate is recorded before any range is sent it, and never falls. It is zero if a version without gates made the record.
 	Gate wire.Gate `json:"gate,omitempty"`
 	// Unproven says that the cluster has yet to be found empty behind the closed gate. Any keys are its clients'.
+	// With a Selection it says that the target did not have to be empty, so that no other run may go on.
 	Unproven bool `json:"unproven,omitempty"`
 
 	// Selection is set if only a prefix is restored. Such a record is kept under api.PrefixRestoreKey, and has no gate.

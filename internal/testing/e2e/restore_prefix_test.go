@@ -228,6 +228,41 @@ func TestARestoreOfAPrefixRevivesNoKeyThatIsDeletedWhileItLoads(t *testing.T) {
 	c.contents().mustEqual(t, want)
 }
 
+func TestAnInterruptedRestoreWithAddRevivesNoKey(t *testing.T) {
+	needsCores(t, 2)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	db := c.port(c.Node(0))
+	c.store(dataset{"s/live": "saved", "s/lost": "saved"})
+	c.lists().set("s/jobs", elements("old"))
+	c.run("backup", "--to", s3URL)
+	db.says("1", "del", "s/lost")
+	plain := []string{"restore", "--from", s3URL, "--prefix", "s/"}
+	adding := append(slices.Clone(plain), "--add")
+	held, release := holdLoads(t, server, 1) // It stops between its passes.
+	restore := c.inBackground(adding...)
+	restore.await(t, held)
+	restore.kill()
+	release()
+	db.says("saved", "get", "s/lost")
+	for _, deleted := range [][]string{{"s/live", "s/jobs"}, {"s/lost"}} { // At last the target is empty.
+		for _, key := range deleted {
+			db.says("1", "del", key)
+		}
+		want := c.contents()
+		for _, again := range [][]string{adding, plain} {
+			c.refuses("cannot be resumed", again...)
+			c.contents().mustEqual(t, want)
+		}
+	}
+
+	c.run("restore", "--dismiss")
+	if r := c.restorePrefix("--prefix", "s/", "--into", "undo/"); r.Resumed || r.Keys+r.Kept != 3 {
+		t.Errorf("after a dismissal it says %+v", r)
+	}
+	db.says("0", "exists", "s/live", "s/jobs", "s/lost")
+}
+
 func TestARestoreOfAPrefixShowsNoPartOfATransaction(t *testing.T) {
 	needsCores(t, 2)
 	if knownbug.Expect(t, "prefix-restore-shows-parts", "a client sees half") {
@@ -331,6 +366,15 @@ func (l lists) has(key string, want []string) {
 
 func TestAPrefixIsRestoredBesideCollections(t *testing.T) {
 	needsCores(t, 2)
+	restoreBesideCollections(t, false)
+}
+
+func TestAPrefixIsRestoredBesideCollectionsAfterAKill(t *testing.T) {
+	needsCores(t, 2)
+	restoreBesideCollections(t, true)
+}
+
+func restoreBesideCollections(t *testing.T, killed bool) {
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
 	l, old := c.lists(), elements("old")
@@ -340,6 +384,7 @@ func TestAPrefixIsRestoredBesideCollections(t *testing.T) {
 	l.set("q/small", old[:1])
 	l.do("redis.call('expire', KEYS[1], 3600)", "q/deleted")
 	c.run("backup", "--to", s3URL)
+	pagesOfOne := c.storedPages("q/changed")
 
 	// These keep their IDs, and so the keys of their pages.
 	changed := append([]string{"new"}, old[1:]...)
@@ -355,32 +400,60 @@ func TestAPrefixIsRestoredBesideCollections(t *testing.T) {
 	held, release := holdLoads(t, server, 1)
 	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "q/", "--add")
 	restore.await(t, held)
+	if killed {
+		restore.kill()
+		release()
+	}
 	l.has("q/deleted", nil)
 	l.set("q/taken", elements("a client's"))
 	time.Sleep(12 * time.Second)
-	release()
-	restore.succeeds(t)
+	if left := c.storedPages("q/deleted"); left < pagesOfOne || pagesOfOne < 10 {
+		t.Errorf("of %d pages that wait for their head, %d are left", pagesOfOne, left)
+	}
+	if killed {
+		c.refuses("cannot be resumed", "restore", "--from", s3URL, "--prefix", "q/", "--add")
+		c.run("restore", "--dismiss")
+		if r := c.restorePrefix("--prefix", "q/", "--add"); r.Resumed || r.Keys+r.Kept != 5 {
+			t.Errorf("after a dismissal it says %+v", r)
+		}
+	} else {
+		release()
+		restore.succeeds(t)
+	}
 	want := map[string][]string{"q/changed": changed, "q/deleted": old, "q/replaced": elements("new"), "q/taken": elements("a client's"), "q/small": old[:1]}
 	for key, all := range want {
 		l.has(key, all)
 	}
 	l.do("assert(redis.call('ttl', KEYS[1]) > 0)", "q/deleted")
 
-	if r := c.restorePrefix("--prefix", "q/", "--into", "undo/"); r.Keys+r.Kept != 5 {
+	copies := map[string][]string{"undo/changed": old, "undo/deleted": old, "undo/replaced": old, "undo/taken": old, "undo/small": old[:1]}
+	if killed { // Without --add it resumes, beside collections that clients have made and changed since.
+		held, release := holdLoads(t, server, 1)
+		restore := c.inBackground("restore", "--from", s3URL, "--prefix", "q/", "--into", "undo/")
+		restore.await(t, held)
+		restore.kill()
+		release()
+		l.has("undo/deleted", nil)
+		copies["undo/taken"], copies["undo/small"] = elements("a client's"), []string{"new"}
+		l.set("undo/taken", copies["undo/taken"])
+		l.do("redis.call('lset', KEYS[1], 0, 'new')", "undo/small")
+	}
+	if r := c.restorePrefix("--prefix", "q/", "--into", "undo/"); r.Resumed != killed || r.Keys+r.Kept != 5 {
 		t.Errorf("of 5 collections it says %+v", r)
 	}
-	pagesOfOne := c.storedPages("undo/changed")
-	eventually(t, func() error { // The pages that found their keys taken are collected, and no others.
-		if n := c.storedPages("q/changed"); n > pagesOfOne+1 || pagesOfOne < 10 {
-			return fmt.Errorf("a list of %d pages has %d", pagesOfOne, n)
+	eventually(t, func() error { // The pages that found their keys taken or were left by a killed run are collected, and no others.
+		for _, key := range []string{"q/changed", "q/deleted", "undo/changed"} {
+			if n := c.storedPages(key); n > pagesOfOne+1 {
+				return fmt.Errorf("%s, a list of %d pages, has %d", key, pagesOfOne, n)
+			}
 		}
 		return nil
 	})
 	for key, all := range want {
 		l.has(key, all)
 	}
-	for _, key := range []string{"undo/changed", "undo/deleted", "undo/replaced", "undo/taken"} {
-		l.has(key, old)
+	for key, all := range copies {
+		l.has(key, all)
 	}
 }
 
