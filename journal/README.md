@@ -21,6 +21,18 @@ Many use names that have since changed: see [Old words](#old-words).
 5. [simulator](decisions/simulator.md), and then [bugs](bugs/early-bugs.md): how it is tested, and what that found.
 6. [full-size](measurements/full-size.md): what happened on real machines.
 
+## The key decisions of 0.6.0
+Independent tests of 0.5.0 found lost data and wrong answers, most of them at the Redis port.
+
+| Decision | The problem |
+|---|---|
+| [One check guards collections](decisions/guarding-collections.md) | Ordinary calls destroyed them, in seven ways |
+| [One order for a connection](decisions/one-order-for-a-connection.md) | Ordinary pipelines lost updates |
+| [Messages commit with their transaction](decisions/messages-commit-with-their-transaction.md) | Confirmed messages vanished |
+| [Programs that lose a race take turns](decisions/turns-for-programs.md) | Job queues stopped with no fault |
+| [Relief spares its heirs](decisions/relief.md), and [its runs at full size](measurements/full-on-six-cores.md) | A growth with CPU to spare failed 2.6 million requests |
+| [A lease on grants](decisions/leased-grants.md), and [veiled routes](decisions/veiled-routes.md) | A withdrawn grant still worked, and routes showed other teams' keys |
+
 ## The key decisions of 0.5.0
 Release 0.4.0 was right under faults, and failed its main job on machines of 4 cores for lack of CPU.
 
