@@ -254,6 +254,7 @@ Written by `go run ./tools/journal`.
 - [A leader whose connections keep being reset can stay for over 5 s](bugs/leader-stays-behind-breaking-connections.md)
 - [On cores that are shared, writers of large values still hold up a light client](bugs/light-client-waits-among-large-writers.md)
 - [A nearly full node fills its disk with log, and stays full](bugs/log-retention-fills-a-nearly-full-disk.md)
+- [A range's only replica waits for ever if it is damaged between a merge and its end](bugs/lone-frozen-replica-waits-for-ever.md)
 - [Transactions that write, and return megabytes, end as `UNKNOWN` in a crowd](bugs/long-replies-end-transactions-unknown.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
 - [A missing subcommand or function still lets the rest of a transaction commit](bugs/missing-parts-tear-a-transaction.md)
