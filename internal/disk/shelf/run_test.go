@@ -42,7 +42,8 @@ func (r *rig) load(batches, perSecond, keys int, after func()) {
 
 func TestFoldsGoAtAnEvenPace(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		r := newRig(t, Options{ShelfBytes: 1 << 20, Columns: 8})
+		// A survey rests in proportion to the time that it took. In virtual time that is none, so a whole round would read at one instant.
+		r := newRig(t, Options{ShelfBytes: 1 << 20, Columns: 8, SurveyGap: time.Hour})
 		r.stage(0, 2048, 16<<10)
 		defer start(t, r.Store)()
 		r.load(50, 20, 2048, func() {})
