@@ -196,7 +196,7 @@ func (a *Audience) Answer(ctx context.Context, question []byte) ([]byte, error) 
 	whole := true
 	t.changes.Ascend(at.has+1, func(number uint64, c change) bool {
 		news = codec.AppendUint(codec.AppendBytes(codec.AppendBool(news, c.kind == ofPattern), c.name), uint32(c.count))
-		at.has, whole = number, len(news) < maxNewsBytes
+		at.has, whole = number, len(news) < maxNewsBytes || number == t.last // The next question would wait for a change.
 		return whole
 	})
 	if whole {

@@ -156,6 +156,23 @@ func TestACensusFollowsAnyChanges(t *testing.T) {
 	})
 }
 
+func TestACensusIsWholeAtOnceWhenTheLastChangeFillsAnAnswer(t *testing.T) {
+	const nameBytes = 1000
+	for channels := maxNewsBytes/nameBytes - 5; channels <= maxNewsBytes/nameBytes+5; channels++ {
+		bubble.Test(t, func(t *testing.T) {
+			f := newFake()
+			counting, other := f.join(t.Context(), 64<<20), f.join(t.Context(), 64<<20)
+			for i := range channels {
+				other.own.set(ofChannel, fmt.Sprintf("%-*d", nameBytes, i), 1)
+			}
+			got := 0
+			if err := counting.census.view(maxQuiet/2, func(all *topics) { got = len(all.byName[ofChannel]) }); err != nil || got != channels {
+				t.Errorf("the census has %d channels, want %d: %v", got, channels, err)
+			}
+		})
+	}
+}
+
 func TestTopicsFindExactlyThePatternsThatFit(t *testing.T) {
 	draw := func(pieces ...string) (text string) {
 		for range rand.N(7) {
