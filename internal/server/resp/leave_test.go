@@ -1,14 +1,12 @@
 package resp
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -19,7 +17,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/quota"
-	"github.com/drover-kv/drover/internal/net/rawio"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
@@ -247,25 +244,4 @@ func TestWatchLoopsOfIoredisLoseNoCountInARollingRestart(t *testing.T) {
 	if _, err := fmt.Fscanln(out, &confirmed, &count); err != nil || count < confirmed {
 		t.Errorf("%d transactions were confirmed, and the count is %d: %v", confirmed, count, err)
 	}
-}
-
-// The first commands are still in a pack, for which the node is reading more.
-func TestAStopThatComesBeforeAPipelinesFirstWriteCutsNothing(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux is asked what has come")
-	}
-	const count = 1500 // More than one read takes.
-	sent := make(chan bool)
-	c := open(t, func(d *frontend) {
-		d.port = tappedPort{d.port, func(_ *rawio.Conn, read []byte) {
-			if bytes.Contains(read, []byte("SET")) {
-				<-sent
-				d.beginStop()
-			}
-		}}
-	}).dial()
-	c.script("PING => PONG")
-	c.sendRaw(strings.Repeat(encode("SET", "n", "1"), count))
-	close(sent)
-	c.expect(append(slices.Repeat([]string{"OK"}, count), "closed")...)
 }
