@@ -274,6 +274,7 @@ Written by `go run ./tools/journal`.
 
 ## Closed bugs
 - [One burst leaves publishing 40 times slower](bugs/a-burst-slows-publishing-for-good.md)
+- [A count of subscribers waited 2 s behind an answer that was exactly full](bugs/a-census-waits-after-a-full-answer.md)
 - [A blocked pop ran for a client whose close was stuck behind its commands](bugs/a-close-behind-a-full-socket.md)
 - [A node that gets its leaders back fails reads for minutes](bugs/a-cold-node-fails-reads.md)
 - [`--convert` filled a nearly full disk](bugs/a-conversion-fills-the-disk.md)
@@ -647,6 +648,7 @@ Written by `go run ./tools/journal`.
 - [An overload of all nodes cost every idle range its leader](bugs/overload-shuns-every-node.md)
 - [Calls that were overtaken in a leader's queue were never refused](bugs/overtaken-calls-wait-for-ever.md)
 - [A `PUBLISH` that was pipelined with a write took effect after later commands](bugs/packed-publish-is-relayed-late.md)
+- [Packs of large reads were fetched although the node had no room for them](bugs/packs-are-read-to-be-dropped.md)
 - [The padded `QUEUED` made three libraries apply a transaction twice](bugs/padded-queued-breaks-old-libraries.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)
@@ -872,6 +874,7 @@ Written by `go run ./tools/journal`.
 - [A candidate could get a whole move, and know none of it to have committed](bugs/tail-hides-the-commit.md)
 - [A limited credential could make a node drop lines of its audit](bugs/tenant-drops-audit-lines.md)
 - [The check of a tray began again after each lost value](bugs/the-check-of-a-tray-begins-again.md)
+- [The test of the folds' pace counted a survey's reads](bugs/the-test-of-folds-counted-a-survey.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bugs/three-bits-pass-for-one.md)
 - [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bugs/tls-backlog-passes-a-refusal.md)
 - [Under TLS, a blocked pop outlived its client's close](bugs/tls-close-goes-unseen.md)

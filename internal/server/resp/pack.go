@@ -148,7 +148,7 @@ func (c *conn) takes(cmd *command) bool {
 	k := c.pack
 	keys, replyBytes := k.keys+max(len(cmd.parts), 1), k.replyBytes+c.pipe.replyGuess(cmd)
 	switch onlyReads := k.reads == len(k.members); {
-	case keys > maxPackedKeys || k.bytes+cmd.held > maxPackBytes || c.pipe.account.Backlogged(c.kept()):
+	case keys > maxPackedKeys || k.bytes+cmd.held > maxPackBytes || c.pipe.account.Backlogged(c.kept()-replyBytes):
 		return false
 	case cmd.isPublish() != k.members[0].isPublish(): // Beside other commands, a message would reach the log only after its reply.
 		return false

@@ -96,3 +96,28 @@ func TestAPackThatFailsFailsEachMemberAndAllBehindIt(t *testing.T) {
 		})
 	}
 }
+
+// A pack's values all come at once. Those of hundreds of packs would be read only to be dropped.
+func TestReadsArePackedOnlyWhileTheNodeHasRoomForTheirReplies(t *testing.T) {
+	for budget, want := range map[int64]int64{64 << 20: 8, 256 << 10: 1} {
+		bubble.Test(t, func(t *testing.T) {
+			var asked atomic.Int64
+			answer := make(chan struct{})
+			c := open(t, func(d *frontend) {
+				d.Quota = withBytes(budget)
+				d.fake.before = func(wire.Request, time.Duration) error {
+					asked.Add(1)
+					<-answer
+					return nil
+				}
+			}).dial()
+			c.send("GET a", "GET b", "GET c", "GET d", "GET e", "GET f", "GET g", "GET h")
+			time.Sleep(moment)
+			if asked.Load() != want {
+				t.Errorf("with a budget of %d, %d keys were asked for at once", budget, asked.Load())
+			}
+			close(answer)
+			c.expect(slices.Repeat([]string{"nil"}, 8)...)
+		})
+	}
+}

@@ -22,7 +22,7 @@ type readAhead struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	secure  *tls.Conn    // Nil until the handshake has ended, and once the reader has.
-	ahead   bytes.Buffer // No more than about fullSocketBytes.
+	ahead   bytes.Buffer // No more than fullSocketBytes.
 	taken   uint64       // As of the end of the latest read, since the socket's own count is only for whoever reads.
 	used    uint64       // TLS has asked the socket for more after so many bytes.
 	reading bool         // Someone is within secure.Read.
@@ -119,7 +119,7 @@ func (r *readAhead) fill() {
 	defer r.mu.Unlock()
 	for err := error(nil); err == nil && !r.wanted && r.ahead.Len() < fullSocketBytes; {
 		var n int
-		n, err = r.readSecure(piece[:])
+		n, err = r.readSecure(piece[:min(len(piece), fullSocketBytes-r.ahead.Len())]) // One byte more would double the buffer.
 		r.touch()
 		r.ahead.Write(piece[:n])
 	}
