@@ -70,6 +70,8 @@ func (p *Page) cost() int64 {
 	return int64(pageOverheadBytes + len(p.Span.Start) + len(p.Span.End) + cap(p.keys) + startBytes*cap(p.starts) + placeBytes*cap(p.places))
 }
 
+func (p *Page) endsAfter(key []byte) bool { return p.Span.End == "" || string(key) < p.Span.End }
+
 // Len returns how many keys the page has.
 func (p *Page) Len() int { return len(p.starts) }
 
@@ -124,7 +126,7 @@ func (p *Page) toggled(i int, key []byte, present bool) *Page {
 	return packed
 }
 
-// An Index is a set of pages. Any goroutine may use it, but only one may call Note.
+// An Index is a set of pages. Any goroutine may use it, but only one may call Note and NoteAll.
 //
 // Invariant: the pages are in order and do not overlap, and together cost at most limit.
 // TestAPageIsNeverWrong checks it.
@@ -157,8 +159,17 @@ func New(limit int64) *Index { return &Index{limit: limit} }
 
 // locate returns the position of the page that covers key, or else of the next page.
 func (x *Index) locate(space uint32, key []byte) (i int, covered bool) {
+	i = x.after(space, key)
+	if i > 0 && x.pages[i-1].space == space && x.pages[i-1].page.endsAfter(key) {
+		return i - 1, true
+	}
+	return i, false
+}
+
+// after returns the position of the first page that starts after key.
+func (x *Index) after(space uint32, key []byte) int {
 	h := headOf(key)
-	i = sort.Search(len(x.pages), func(i int) bool {
+	return sort.Search(len(x.pages), func(i int) bool {
 		e := &x.pages[i]
 		if e.space != space {
 			return e.space > space
@@ -166,10 +177,6 @@ func (x *Index) locate(space uint32, key []byte) (i int, covered bool) {
 		order := bytes.Compare(e.head[:], h[:])
 		return order > 0 || (order == 0 && e.start > string(key))
 	})
-	if i > 0 && x.pages[i-1].space == space && x.pages[i-1].page.Span.Contains(key) {
-		return i - 1, true
-	}
-	return i, false
 }
 
 // Find returns the page that covers key, or nil.

@@ -3,6 +3,7 @@ package keyindex
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -115,4 +116,76 @@ func TestAPageThatComesTooLateIsRefused(t *testing.T) {
 	if x.Find(1, nil) != nil {
 		t.Fatal("the index took the page")
 	}
+}
+
+// Several writes of a batch share a page, which one of them may replace, or make too large to keep.
+func TestWritesThatAreNotedTogetherLeaveNoStalePlace(t *testing.T) {
+	x, rng, hits := New(1<<20), rand.New(rand.NewPCG(1, 2)), 0
+	var exists [2][keyCount]bool
+	var places [2][keyCount]Place
+	for step := range 2000 {
+		space, first := uint32(rng.IntN(2)), rng.IntN(keyCount)
+		page := build(space, ranges.Span{Start: nth(first), End: nth(min(first+1+rng.IntN(300), keyCount))}, &exists[space])
+		x.Add(page, nil)
+		for i := first; page.Span.Contains([]byte(nth(i))); i++ {
+			places[space][i] = 0
+			if exists[space][i] {
+				places[space][i] = 1 + rng.Uint64N(1000)
+				x.Learn(space, []byte(nth(i)), places[space][i], new(atomic.Bool))
+			}
+		}
+		var writes []Write
+		for _, n := range rng.Perm(400)[:rng.IntN(Together+1)] {
+			space, i := n%2, (first+n/2)%keyCount
+			exists[space][i], places[space][i] = rng.IntN(4) > 0, 0
+			writes = append(writes, Write{uint32(space), []byte(nth(i)), exists[space][i]})
+		}
+		x.NoteAll(writes)
+		checkInvariant(t, x)
+		for n := range 400 {
+			space, i := uint32(n%2), (first+n/2)%keyCount
+			if page := x.Find(space, []byte(nth(i))); page != nil {
+				hits++
+				if at, listed := page.Search([]byte(nth(i))); listed != exists[space][i] || listed && page.Place(at) != places[space][i] {
+					t.Fatalf("step %d: key %d in space %d is listed (%v) wrongly, or at a wrong place", step, i, space, listed)
+				}
+			}
+		}
+	}
+	if hits < 100_000 {
+		t.Fatalf("%d hits: the test shows little", hits)
+	}
+}
+
+// BenchmarkNote overwrites keys as a commit does, in order. As on a node, a third of eleven million are listed.
+func BenchmarkNote(b *testing.B) {
+	const keys, keysInRange, layer = 11_000_000, 2500, 4096
+	nth := func(i int) []byte { return fmt.Appendf(nil, "depot/%08d/ship/%02d", i/64, i%64) }
+	x := New(1 << 30)
+	for first := 0; first < keys; first += 3 * keysInRange {
+		for i := first; i < first+keysInRange; {
+			page := &Page{Span: ranges.Span{Start: string(nth(i))}}
+			for ; !page.Full() && i < first+keysInRange; i++ {
+				page.Append(nth(i), 1)
+			}
+			page.Span.End = string(nth(i))
+			x.Add(page, nil)
+		}
+	}
+	writes := make([]Write, 200*layer)
+	for some := range slices.Chunk(writes, layer) {
+		for i := range some {
+			some[i] = Write{Key: nth(i*(keys/layer) + rand.IntN(keys/layer)), Exists: true}
+		}
+	}
+	b.Run("alone", func(b *testing.B) {
+		for i := range b.N {
+			x.Note(0, writes[i%len(writes)].Key, true)
+		}
+	})
+	b.Run("together", func(b *testing.B) {
+		for i := 0; i < b.N; i += Together {
+			x.NoteAll(writes[i%len(writes):][:Together])
+		}
+	})
 }
