@@ -193,6 +193,7 @@ func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, 
 			if err != nil {
 				return false, err
 			}
+			db.warmedRows.Add(1)
 			db.fillRow(o.open(), key, value, true)
 		}
 		return true, nil
@@ -220,6 +221,7 @@ func (r valueReader) fillListed(o overlay, page *keyindex.Page, span ranges.Span
 			searches++
 		}
 		*buf = value
+		db.warmedRows.Add(1)
 		db.fillRow(o.open(), key, value, found)
 		return searches < mostSearches
 	})
