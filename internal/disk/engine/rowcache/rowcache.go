@@ -3,7 +3,7 @@
 //
 // Rows are appended to a ring, which overwrites the oldest unless that is worth another lap. So rows
 // that are read outlast those that are only expected to be, and those outlast the rest. A row that is
-// rewritten stays in its place, or takes one that another has left. The library that we tried lacks the latter, so a few hot keys
+// rewritten stays in its place, or takes one that can be reused. The library that we tried lacks the latter, so a few hot keys
 // would in time flush out all the others. See journal/measurements/cpu.md and journal/decisions/cheap-misses.md.
 package rowcache
 
@@ -41,7 +41,10 @@ const (
 	spaceAt       = 6  // 4 bytes.
 	sinceAt       = 10 // 8 bytes.
 	lapsAt        = 18 // 1 byte: how many more laps the row is worth.
-	headerBytes   = 19
+	useAt         = 19 // 1 byte: a use.
+	earlierAt     = 20 // 4 bytes each: the links of a place that may be reused.
+	laterAt       = 24
+	headerBytes   = 28
 
 	noValue = 1<<16 - 1
 )
@@ -83,6 +86,8 @@ type Cache struct {
 // counts all the bytes ever appended, so it tells when its row has been overwritten.
 type slot uint64
 
+func (s slot) position() uint64 { return uint64(s >> tagBits) }
+
 // A bucket is the slots of one cache line.
 type bucket [8]slot
 
@@ -91,14 +96,14 @@ type bucket [8]slot
 // Invariant: a key is in at most one slot whose row has not been overwritten. The tests'
 // checkInvariant checks it.
 type stripe struct {
-	mu    sync.Mutex
-	index []bucket
-	ring  []byte
-	lap   atomic.Uint64 // How much of the ring is in use. Prefetch reads it without the lock.
-	head  uint64        // Starts a lap and a byte in, so that the zero slot is overwritten.
-	tail  uint64        // The oldest row that has been neither rescued nor given up.
-	holes holes
-	_     [64]byte // Keeps the stripes' locks on cache lines of their own.
+	mu       sync.Mutex
+	index    []bucket
+	ring     []byte
+	lap      atomic.Uint64 // How much of the ring is in use. Prefetch reads it without the lock.
+	head     uint64        // Starts a lap and a grain in, so that the zero slot is overwritten.
+	tail     uint64        // The oldest row that has been neither rescued nor given up.
+	reusable reusable
+	_        [64]byte // Keeps the stripes' locks on cache lines of their own.
 }
 
 // New returns a cache of about the given size. It takes a thirty-second of that at once,
@@ -145,7 +150,7 @@ func (c *Cache) Resize(stripe int, size int64) {
 func (s *stripe) rewind(lap uint64) {
 	clear(s.index)
 	s.lap.Store(lap)
-	s.head, s.tail, s.holes = lap+1, lap+1, holes{}
+	s.head, s.tail, s.reusable = lap+grain, lap+grain, reusable{}
 }
 
 // Close frees the memory.
@@ -179,7 +184,7 @@ func (s *stripe) bucketOf(key Key) *bucket {
 	return &s.index[uint64(key.Hash)*uint64(len(s.index))>>32]
 }
 
-func (s *stripe) rowAt(of slot) []byte { return s.ring[uint64(of>>tagBits)%s.lap.Load():] }
+func (s *stripe) rowAt(of slot) []byte { return s.ring[of.position()%s.lap.Load():] }
 
 func (c *Cache) lock(key Key) place {
 	s := c.stripeOf(key)
@@ -204,7 +209,7 @@ func (c *Cache) lock(key Key) place {
 func field(row []byte, at int) int { return int(binary.LittleEndian.Uint16(row[at:])) }
 
 // age returns how many bytes have been appended since a slot's row began.
-func (s *stripe) age(of slot) uint64 { return s.head - uint64(of>>tagBits) }
+func (s *stripe) age(of slot) uint64 { return s.head - of.position() }
 
 // Get returns key's row, with the value appended to buf, and keeps the row for longer.
 func (c *Cache) Get(key Key, buf []byte) (_ Row, known bool) {
@@ -222,18 +227,20 @@ func (c *Cache) Keep(key Key) (known bool) {
 	return p.slot != nil
 }
 
-// Spare says that key's row is not worth another lap.
+// Spare says that key's row is not worth another lap, and that any row which is Wanted may take its place.
 func (c *Cache) Spare(key Key) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
 	if p.slot != nil {
 		p.row[lapsAt] = 0
+		p.offer(p.slot.position(), spare)
 	}
 }
 
 func (p *place) keep() {
 	if p.slot != nil && p.row[lapsAt] < maxLaps {
 		p.row[lapsAt]++
+		p.withdraw(p.row)
 	}
 }
 
@@ -285,6 +292,9 @@ func (c *Cache) store(p place, key Key, row Row, need Need) {
 		laps = max(laps, p.row[lapsAt])
 		if room := field(p.row, roomAt); size <= room && (room <= size+slack(size) || laps == 0 && c.Full()) {
 			setRow(p.row, len(key.Bytes), row, laps)
+			if laps > 0 {
+				p.withdraw(p.row)
+			}
 			return
 		}
 		p.vacate()
@@ -314,28 +324,47 @@ func (c *Cache) append(p place, key Key, row Row, laps byte) {
 	binary.LittleEndian.PutUint32(b[spaceAt:], key.Space)
 	copy(b[headerBytes:], key.Bytes)
 	setRow(b, len(key.Bytes), row, laps)
+	b[useAt] = byte(taken)
+	if laps == 0 {
+		p.offer(at, spare)
+	}
 }
 
 // makeRoom returns a place for a row, and its position.
 func (c *Cache) makeRoom(s *stripe, bytes int) (at uint64, room []byte) {
-	if list := s.holesFor(bytes); list != nil {
-		return s.takeHole(list)
+	if at, room := s.reuse(hole, bytes); room != nil {
+		return at, room
 	}
-	size, lap := uint64(bytes+holeGrain-1)/holeGrain*holeGrain, s.lap.Load()
+	size, lap := uint64(inGrains(bytes)*grain), s.lap.Load()
+	if !s.hasRoom(size) {
+		if at, room := s.reuse(spare, bytes); room != nil {
+			c.noteFull()
+			return at, room
+		}
+	}
 	if s.head >= 1<<(64-tagBits)-2*lap { // After a petabyte, positions begin again.
 		s.rewind(lap)
 	}
-	for rescued := 0; s.startOf(size)+size > s.tail+lap; {
+	for rescued := 0; !s.hasRoom(size); {
 		rescued += s.passOldest(rescued < maxRescuedBytes)
 	}
 	at, room = s.take(size)
 	if at < 2*lap {
 		c.memory.prepareAhead(s.ring[:lap], int(at-lap), int(size))
-	} else if !c.Full() {
-		c.spare.Store(false)
+	} else {
+		c.noteFull()
 	}
 	return at, room
 }
+
+func (c *Cache) noteFull() {
+	if !c.Full() { // A store would take the line from every other core.
+		c.spare.Store(false)
+	}
+}
+
+// hasRoom reports whether the head may take so many bytes.
+func (s *stripe) hasRoom(size uint64) bool { return s.startOf(size)+size <= s.tail+s.lap.Load() }
 
 // startOf returns where the next row would begin, since none wraps round the ring's end.
 func (s *stripe) startOf(size uint64) uint64 {
@@ -365,19 +394,28 @@ func (s *stripe) passOldest(mayRescue bool) (rescuedBytes int) {
 		return 0
 	}
 	s.tail += uint64(field(row, roomAt))
+	s.withdraw(row)
 	if !mayRescue || row[lapsAt] == 0 {
 		return 0
 	}
-	key := KeyOf(binary.LittleEndian.Uint32(row[spaceAt:]), row[headerBytes:][:field(row, keyLengthAt)])
-	bucket := s.bucketOf(key)
-	i := slices.Index(bucket[:], slot(from)<<tagBits|tagOf(key))
-	if i < 0 {
+	own := s.slotOf(from, row)
+	if own == nil {
 		return 0
 	}
 	size := field(row, roomAt)
 	at, b := s.take(uint64(size))
 	copy(b, row)
 	b[lapsAt]--
-	bucket[i] = slot(at)<<tagBits | tagOf(key)
+	*own = slot(at)<<tagBits | *own%(1<<tagBits)
 	return size
+}
+
+// slotOf returns the slot of the row at a position, or nil if it has lost that.
+func (s *stripe) slotOf(at uint64, row []byte) *slot {
+	key := KeyOf(binary.LittleEndian.Uint32(row[spaceAt:]), row[headerBytes:][:field(row, keyLengthAt)])
+	bucket := s.bucketOf(key)
+	if i := slices.Index(bucket[:], slot(at)<<tagBits|tagOf(key)); i >= 0 {
+		return &bucket[i]
+	}
+	return nil
 }

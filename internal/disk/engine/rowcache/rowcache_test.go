@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 )
@@ -67,8 +68,44 @@ func checkInvariant(t *testing.T, c *Cache) {
 					t.Fatalf("%q is in two slots", spaceAndKey)
 				}
 				seen[spaceAndKey] = true
+				if use(row[useAt]) == hole || candidate.position() < s.tail && use(row[useAt]) != taken {
+					t.Fatalf("%q is in a hole, or is listed behind the tail", spaceAndKey)
+				}
 			}
 		}
+		checkLists(t, s)
+	}
+}
+
+// checkLists walks the ring from its tail, and requires that the lists have just the places that say so.
+func checkLists(t *testing.T, s *stripe) {
+	t.Helper()
+	lap, offered := s.lap.Load(), map[link]bool{}
+	for at := s.tail; at < s.head; {
+		row := s.ring[at%lap : lap]
+		if field(row, roomAt) == 0 {
+			at += uint64(len(row))
+			continue
+		}
+		if use(row[useAt]) != taken {
+			offered[link(at%lap/grain+1)] = true
+		}
+		at += uint64(field(row, roomAt))
+	}
+	for why := range s.reusable {
+		for grains, first := range s.reusable[why][:] {
+			for at, more := first, first != 0; more; more = at != first {
+				row := s.linked(at)
+				if !offered[at] || s.listOf(row) != &s.reusable[why][grains] || row[lapsAt] != 0 || linkIn(s.linked(linkIn(row, laterAt)), earlierAt) != at {
+					t.Fatalf("place %d does not belong in its list", at)
+				}
+				delete(offered, at)
+				at = linkIn(row, laterAt)
+			}
+		}
+	}
+	if len(offered) > 0 {
+		t.Fatalf("%d places are in no list", len(offered))
 	}
 }
 
@@ -80,7 +117,9 @@ func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 		}
 		n := rng.IntN(1 + rng.IntN(20_000))
 		key := KeyOf(uint32(n%2), fmt.Append(nil, n/2))
-		switch rng.IntN(8) {
+		switch rng.IntN(9) {
+		case 8:
+			c.Spare(key)
 		case 0:
 			latest[n] = Row{Since: Version(i)}
 			c.Set(key, latest[n], Need(min(rng.IntN(4), 1)))
@@ -156,6 +195,80 @@ func TestWantedRowsDisplaceOnlySpareOnes(t *testing.T) {
 	}
 	if lost > wanted/100 { // A crowded bucket loses a few.
 		t.Errorf("%d of %d are lost", lost, wanted)
+	}
+}
+
+// Each goroutine has keys of its own, so it knows what they hold. All take each other's places, and a stripe is resized now and then.
+func TestRowsThatShareTheCacheKeepTheirValues(t *testing.T) {
+	c := open(t)
+	var users sync.WaitGroup
+	for user := range 4 {
+		users.Go(func() {
+			rng, latest, hits := rand.New(rand.NewPCG(rand.Uint64(), 0)), map[int][]byte{}, 0
+			for i := range 50_000 {
+				n := rng.IntN(1 + rng.IntN(3000))
+				switch key := KeyOf(uint32(user), fmt.Append(nil, n)); rng.IntN(5) {
+				case 0:
+					c.Spare(key)
+				case 1, 2:
+					latest[n] = fmt.Appendf(nil, "%d %*d", user, rng.IntN(1+rng.IntN(2000)), i)
+					c.Set(key, Row{Value: latest[n], Found: true}, Need(rng.IntN(2)))
+				default:
+					row, hit := c.Get(key, nil)
+					if hit && !bytes.Equal(row.Value, latest[n]) {
+						t.Errorf("key %d of %d is %q, want %q", n, user, row.Value, latest[n])
+						return
+					} else if hit {
+						hits++
+					}
+				}
+				if user == 0 && i%5000 == 0 {
+					c.Resize(rng.IntN(Stripes), 0)
+				}
+			}
+			if hits < 1000 {
+				t.Errorf("%d hits: the test shows little", hits)
+			}
+		})
+	}
+	users.Wait()
+	checkInvariant(t, c)
+}
+
+// Nothing is read, and nine tenths of the cache are wanted. A fiftieth of that is traded at a time, until all has been twice.
+func TestRowsThatAreNoLongerWantedMakeRoomForTheNext(t *testing.T) {
+	const groups, keys = 50, 1200
+	c, err := New(64 << 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	rng, value := rand.New(rand.NewPCG(1, 2)), make([]byte, 2000)
+	each := func(group int, f func(Key)) {
+		for i := range keys {
+			f(KeyOf(uint32(group), fmt.Append(nil, i)))
+		}
+	}
+	var wanted [groups]int
+	for next := range 3 * groups {
+		i := next
+		if next >= groups {
+			i = rng.IntN(groups)
+			each(wanted[i], c.Spare)
+		}
+		wanted[i] = next
+		each(next, func(key Key) { c.Set(key, Row{Value: value[:260+rng.IntN(1280)], Found: true}, Wanted) })
+	}
+	lost := 0
+	for _, group := range wanted {
+		each(group, func(key Key) {
+			if _, hit := c.Peek(key, value[:0]); !hit {
+				lost++
+			}
+		})
+	}
+	if lost > groups*keys/200 { // A crowded bucket loses a few.
+		t.Errorf("%d of %d are lost", lost, groups*keys)
 	}
 }
 
