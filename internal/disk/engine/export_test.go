@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"reflect"
@@ -176,4 +177,20 @@ func (db *DB) PebbleHasNoData() bool {
 // CompactionsCopyValues reports whether a compaction that began now could write separated values again.
 func (db *DB) CompactionsCopyValues() bool {
 	return db.valueSeparationPolicy().MaxBlobReferenceDepth < math.MaxInt32
+}
+
+// CompactSpan compacts the tables that overlap span. Their successors end at each of cuts. With copies, the values go to new files.
+func (db *DB) CompactSpan(space Space, span ranges.Span, cuts []string, copies bool) error {
+	var bounds [][]byte
+	for _, cut := range cuts {
+		bounds = append(bounds, appendDataKey(nil, space, cut))
+	}
+	db.cells.Store(&bounds)
+	defer db.cells.Store(nil)
+	if copies {
+		db.stagedCompactions.running.Add(1)
+		defer db.stagedCompactions.running.Add(-1)
+	}
+	lower, upper := dataBounds(space, span)
+	return db.pebble.Compact(context.Background(), lower, upper, false)
 }

@@ -164,3 +164,45 @@ func TestAScanKeepsItsValuesThroughARewriteOfTheirFile(t *testing.T) {
 	}))
 	Expect(t, "pairs", seen, 1+separatedKeys)
 }
+
+// Tables share a file of values, and end in the middle of its blocks. Every other has its values copied, and then the file
+// is rewritten without those. The key index still has their old places, at which others of the same length now lie.
+func TestAPlaceThatARewriteHasFilledAgainGivesNoOtherKeysValue(t *testing.T) {
+	for range 10 { // Pebble's own compactions often merge the tables first.
+		readByPlacesThatAreGone(t)
+	}
+}
+
+func readByPlacesThatAreGone(t *testing.T) {
+	const tables, keysInTable = 24, 61
+	options := engine.Options{FS: vfs.NewMem(), RowCacheBytes: 16 << 20}
+	db, err := engine.Open("db", options)
+	Must(t, err)
+	key := func(k int) string { return fmt.Sprintf("%04d", k) }
+	value := func(k int) string { return strings.Repeat(key(k), 75) }
+	home, cuts := engine.Home{Space: 1}, []string{}
+	Write(db, home, key(1)+"=")
+	Must(t, db.FlushNow())
+	for k := range tables * keysInTable {
+		Write(db, home, key(k)+"="+value(k))
+		if k%keysInTable == 0 {
+			cuts = append(cuts, key(k))
+		}
+	}
+	Must(t, db.Close())
+	db, err = engine.Open("db", options) // With no rows.
+	Must(t, err)
+	defer db.Close()
+	Must(t, db.CompactSpan(1, Everything, cuts, false))
+	db.WarmNow(1, Everything, false)
+	for table := 1; table < tables; table += 2 {
+		middle := key(table*keysInTable + 1)
+		Write(db, home, middle+"+=")
+		Must(t, db.FlushNow())
+		Must(t, db.CompactSpan(1, ranges.Span{Start: middle, End: middle + "~"}, cuts, true))
+	}
+	db.AwaitIdle()
+	for k := range tables * keysInTable {
+		Expect(t, key(k), get(t, db, 1, key(k))[:5], ">"+key(k))
+	}
+}

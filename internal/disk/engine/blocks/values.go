@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -77,12 +78,28 @@ func (x *ValueIndex) find(h blob.HandleSuffix) (_ place, found bool) {
 			return place{}, false
 		}
 		moved := x.moved.At(i)
+		if row > 0 && x.reachesNext(i, row) {
+			return place{}, false
+		}
 		i, row = int(uint32(moved)), row+int(moved>>32)
 	}
 	if i >= x.blocks {
 		return place{}, false
 	}
 	return place{x.offsets.At(i), x.offsets.At(i + 1), row}, true
+}
+
+// reachesNext reports whether a row of a former block would be one of a later block's. A rewrite leaves out the dead values
+// at a block's end, and goes on with the next. No table refers to those, but a caller may remember where they were.
+func (x *ValueIndex) reachesNext(former, row int) bool {
+	const leftOut = math.MaxUint32 // In place of the present block.
+	own := x.moved.At(former)
+	for i := former + 1; i < x.formerBlocks && uint32(own) != leftOut; i++ {
+		if next := x.moved.At(i); uint32(next) != leftOut {
+			return uint32(next) == uint32(own) && int(own>>32)+row >= int(next>>32)
+		}
+	}
+	return false
 }
 
 // CheckValues reads the block that tables know by id.
