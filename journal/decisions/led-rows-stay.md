@@ -1,0 +1,45 @@
+# The rows that a node leads stay in memory
+
+## The problem
+At the reference load a node leads 3.75 GB, and its row cache has 4.8. Yet six old nodes of a full run on cloud machines read files 1,100 to 3,000 times a second, and spent this on reads, of 2.16 cores each:
+
+| Part | Of the node's CPU | Of that |
+|---|---|---|
+| Clients' reads that missed, with their replies and wake-ups | 4.4% | Gets 2.3, scans 1.3 |
+| Warming | 3.9% | For about six new leaders a second |
+| Refreshing the caches at each commit | 3.1% | The key index 2.1 |
+| Followers' reads for undecided writes | 1.3% | |
+| Scans for a range's size | 1.1% | 2.3% during the moves |
+| Hits | 5.9% | |
+
+## Why there were misses
+No metric counted them. `storage_missed_gets_total`, `storage_missed_scans_total` and `storage_warmed_rows_total` now do.
+
+Three nodes at a sixth of the size, with the same ratio of data to cache and leaders that stayed put, were given a counter for each cause. Of 10,300 reads a second on each, these left memory:
+
+| Cause | A second |
+|---|---|
+| A get of a value of over 16 KB, which no row holds | 10 |
+| A scan that meets one | 2 |
+| Any other read of a client | Under 1 |
+| A follower's read, to apply a write that its leader had not decided | 40 to 60 |
+
+So a steady node misses next to nothing. But the cloud's nodes led 1,500 to 1,600 ranges, which fill 95% of the cache, and each traded about six of them a second.
+`BenchmarkHeir` does the same at an eighth of the size. It missed 4% of its reads, and its profile has the shape of theirs.
+
+**The ring was the cause.** It made room only at its tail. To free one range's 2.6 MB in a cache that is 95% wanted, the tail passes 50 MB, and every row in that loses a lap.
+Most rows are read once in three minutes, so they ran out of laps while rows that had been given up lay elsewhere in the ring.
+
+## What was built
+Figures are CPU time on a crowded machine, one run each, unless they say otherwise.
+
+1. **A new row takes the place of a spare one** (`rowcache/reuse.go`). Rows that are followed, or no longer led, are in lists by size, as holes were. The ring turns only when none fits.
+   `BenchmarkHeir` missed **0.41% of its reads, from 4.05%,** of which 0.14 are large values. A row's header grows by 9 bytes, which is 0.9% of the cache at 1 KB.
+2. **A commit's writes search the key index together** (`keyindex/together.go`). `BenchmarkNote` took 0.80 and 0.96 µs a write, from 1.86 and 3.29.
+
+## What was not built
+| Option | Why not |
+|---|---|
+| Forget a range's rows as it is given up, which leaves holes | A leader that comes back, and the snapshot of a range that is leaving, would read the disk. And a list of holes ended wherever the tail had passed one |
+| Stacks of spare places on Go's heap, checked as they are popped | No bytes in the header, but stale entries have no bound |
+| Skip the key index for a write whose row is cached | Its place must still be forgotten, before the row can be lost |
