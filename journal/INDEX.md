@@ -59,6 +59,7 @@ Written by `go run ./tools/journal`.
 - [A node tells a client all that it leads](decisions/leads.md)
 - [Pacing snapshots by a learned baseline](decisions/learned-pace.md)
 - [A node holds a lease on its grants](decisions/leased-grants.md)
+- [The rows that a node leads stay in memory](decisions/led-rows-stay.md)
 - [Reads get a share of the CPU, and only the ledger refuses](decisions/ledger-second-pass.md)
 - [One ledger on each node](decisions/ledger.md)
 - [One state for each link](decisions/link-states.md)
@@ -745,6 +746,7 @@ Written by `go run ./tools/journal`.
 - [`EXEC` committed behind a `WATCH` that had been refused unread](bugs/refused-watch-leaves-exec-unguarded.md)
 - [A write that could not apply can end as unknown, and not as refused](bugs/refused-write-ends-unknown.md)
 - [A growth throws leaders from node to node](bugs/relief-cascades.md)
+- [A remembered place gave another key's value](bugs/remembered-place-gives-another-value.md)
 - [A removed witness took an answer that showed nothing, and deleted its forked log](bugs/removal-takes-an-empty-answer.md)
 - [A removed password works long after its two seconds](bugs/removed-password-lingers.md)
 - [Renames add to a key's time while no process sees the key twice](bugs/renames-by-strangers-add-up.md)
