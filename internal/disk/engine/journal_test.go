@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -119,6 +120,41 @@ func TestMissingOrMalformedPageIsDamage(t *testing.T) {
 		check(t, db.Close())
 		if _, err := Open("db", Options{FS: fs}); !IsDamaged(err) {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestTheLatestChangesAreThoseThatAMapKeeps(t *testing.T) {
+	for seed := range uint64(20) {
+		type name struct {
+			Home
+			key string
+		}
+		rng, want := rand.New(rand.NewPCG(seed, 0)), map[name]Op{}
+		j := journal{folded: rng.IntN(2) * rng.IntN(3000)}
+		for i := range rng.IntN(5000) {
+			// Some keys begin with others, and one is empty.
+			op := Op{Kind: PutRecord, Home: Home{Space(rng.IntN(200)), 1}, Key: make([]byte, rng.IntN(12)), Value: fmt.Append(nil, i)}
+			switch rng.IntN(100) {
+			case 0:
+				op.Kind = Drop
+				maps.DeleteFunc(want, func(n name, _ Op) bool { return n.Home == op.Home })
+			case 1, 2, 3:
+				op.Kind = DeleteRecord
+				fallthrough
+			default:
+				want[name{op.Home, string(op.Key)}] = op
+			}
+			j.changes = appendChange(j.changes, &op)
+		}
+		got := j.latest()
+		for _, op := range got {
+			if last := want[name{op.Home, string(op.Key)}]; last.Kind != op.Kind || string(last.Value) != string(op.Value) {
+				t.Fatalf("seed %d: got %+v, want %+v", seed, op, last)
+			}
+		}
+		if len(got) != len(want) {
+			t.Fatalf("seed %d: got %d records, want %d", seed, len(got), len(want))
 		}
 	}
 }
