@@ -20,10 +20,11 @@ func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
 		{"busy", 64 * mib, Health{}, 128, 128},
 		{"a little behind", 64 * mib, Health{Sublevels: 6}, 128, 256},
 		{"sublevels pile up", mib, Health{Sublevels: 10}, 32, 512},
-		{"in debt", mib, Health{DebtBytes: 2 << 30}, 32, 128},
+		{"after a round of L0", mib, Health{DebtBytes: 4 << 30}, 32, 64},
+		{"in debt", mib, Health{DebtBytes: 6 << 30}, 32, 128},
 		{"dead values pile up", mib, Health{OverdueBytes: 320 * mib}, 32, 128},
 	} {
-		var s spreader
+		s := spreader{memtableBytes: UsualMemtableBytes}
 		start := time.Now()
 		s.took(0, start.Add(-time.Second))
 		s.took(c.intake, start)
