@@ -39,6 +39,7 @@ Written by `go run ./tools/journal`.
 - [A write applies exactly once](decisions/exactly-once.md)
 - [Keys expire by their range's own clock](decisions/expiry.md)
 - [When a read or a write fails](decisions/failed-io.md)
+- [Fewer compactions, at an even pace](decisions/fewer-compactions.md)
 - [The rough first half minute of load](decisions/first-touches.md)
 - [Five replicas](decisions/five-replicas.md)
 - [Followers grant credit](decisions/followers-grant-credit.md)

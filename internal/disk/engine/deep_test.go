@@ -65,7 +65,10 @@ func TestMemtablesGrowOnlyWithBothMemoryAndDisk(t *testing.T) {
 	const mib, gib, tib = 1 << 20, 1 << 30, 1 << 40
 	for _, c := range []struct{ memory, disk, want int64 }{
 		{512 * mib, 4 * tib, 64 * mib},
-		{16 * gib, 250 * gib, 128 * mib},
+		{16 * gib, 20 * gib, 128 * mib},
+		{gib, 40000 * mib, 200 * mib},
+		{896 * mib, 250 * gib, 192 * mib},
+		{16 * gib, 250 * gib, 256 * mib},
 		{16 * gib, tib, 512 * mib},
 		{64 * gib, 16 * tib, gib},
 	} {
