@@ -150,6 +150,7 @@ Written by `go run ./tools/journal`.
 - [The status shows what was counted, and what has arrived](decisions/true-figures.md)
 - [Programs that lose a race take turns](decisions/turns-for-programs.md)
 - [Shares follow room](decisions/unequal-disks.md)
+- [A new follower's snapshot passes by the caches](decisions/unread-snapshots.md)
 - [Rolling upgrades](decisions/upgrades.md)
 - [Values: beside their keys, or separated](decisions/values.md)
 - [A limited client's routes are cut to its grant](decisions/veiled-routes.md)

@@ -1,5 +1,5 @@
-// Package direct reads the disk itself, and not the kernel's page cache. The cache vouches for a block
-// that has rotted, and for a disk that reads nothing at all.
+// Package direct uses the disk itself, and not the kernel's page cache. The cache vouches for a block
+// that has rotted, and for a disk that reads nothing at all. And its pages are dear for bytes that nobody will read.
 package direct
 
 import (
@@ -43,6 +43,22 @@ func readAt(f *os.File, b []byte, offset int64) (int, error) {
 		return n, io.EOF
 	}
 	return n, err
+}
+
+// Write is w.Write for the file whose descriptor is fd, and leaves b out of the cache. That needs whole
+// pages, in memory and in the file: what the kernel refuses goes through the cache after all.
+func Write(w io.Writer, fd uintptr, b []byte) (int, error) {
+	if len(b)%pageBytes != 0 {
+		return w.Write(b)
+	}
+	Bypass(fd)
+	n, err := w.Write(b)
+	endBypass(fd)
+	if !errors.Is(err, syscall.EINVAL) {
+		return n, err
+	}
+	more, err := w.Write(b[n:])
+	return n + more, err
 }
 
 // Probe returns nil if a new file in dir can be read back from the disk. A read that fails

@@ -37,3 +37,24 @@ func TestAProbeLeavesNoFile(t *testing.T) {
 		t.Errorf("%v, and left %v", err, left)
 	}
 }
+
+// The kernel refuses a direct write from memory, or to a place, that is not aligned.
+func TestWriteAgreesWithAnOrdinaryWrite(t *testing.T) {
+	path, content := filepath.Join(t.TempDir(), "file"), make([]byte, 1<<20)
+	rand.Read(content)
+	f, err := os.Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	rest := content
+	for _, length := range []int{64 << 10, 1, 8192, 4095, 4096, 0, 100} {
+		if n, err := direct.Write(f, f.Fd(), rest[:length]); n != length || err != nil {
+			t.Fatalf("%d of %d bytes: %v", n, length, err)
+		}
+		rest = rest[length:]
+	}
+	if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, content[:len(content)-len(rest)]) {
+		t.Errorf("the file differs: %v", err)
+	}
+}

@@ -203,6 +203,11 @@ func (st *shelvedStage) step(f func() error) error {
 	return st.err
 }
 
+func (st *shelvedStage) SkipCaches() {
+	st.pairs.SkipCache()
+	st.warmer.page = nil
+}
+
 func (st *shelvedStage) Add(key, value []byte) error {
 	return st.step(func() error {
 		st.key, st.bytes = appendDataKey(st.key[:0], st.home.Space, key), st.bytes+int64(len(key)+len(value))

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"io"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +18,7 @@ type shelvesFS struct {
 }
 
 func (fs shelvesFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f := shelfFile{checkedFile{name: name, db: fs.s.db}}
+	f := shelfFile{checkedFile{name: name, db: fs.s.db}, category == shelf.Unread}
 	err := f.checkRoom()
 	if err == nil && fs.s.described != nil {
 		err = f.db.await(fs.s.described) // A file without a description is damage.
@@ -40,7 +41,10 @@ func (fs shelvesFS) OpenDir(name string) (vfs.File, error) {
 }
 
 // A shelfFile is open for writing.
-type shelfFile struct{ checkedFile }
+type shelfFile struct {
+	checkedFile
+	uncached bool
+}
 
 func (f shelfFile) checkRoom() error {
 	if room := f.db.opts.Room(); !shelf.IsTray(f.name) && room.ForSmallerCopy() < 0 {
@@ -53,7 +57,7 @@ func (f shelfFile) WriteAt(b []byte, offset int64) (int, error) {
 	if err := f.checkRoom(); err != nil {
 		return 0, err
 	}
-	n, err := f.File.WriteAt(b, offset)
+	n, err := write(io.NewOffsetWriter(f.File, offset), f.File, b, f.uncached)
 	if err != nil && !isShortage(err) {
 		return n, f.db.fail(fmt.Errorf("write %s: %w", f.name, err))
 	}

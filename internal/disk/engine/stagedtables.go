@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -30,6 +31,7 @@ type stagedTables struct {
 	err         error // Once set, they take nothing more.
 	paths       []string
 	ended       sync.Once
+	uncached    atomic.Bool // That of the stage that is being written.
 
 	// The table that is being written.
 	table                 *sstable.Writer
@@ -68,6 +70,7 @@ func (t *stagedTables) start(blockBytes int) error {
 	if err != nil {
 		return err
 	}
+	file.(*slicedFile).uncached = &t.uncached
 	t.paths, t.blockBytes, options.BlockSize = append(t.paths, path), blockBytes, blockBytes
 	t.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return nil

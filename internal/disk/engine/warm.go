@@ -246,7 +246,7 @@ func (db *DB) eachListed(page *keyindex.Page, span ranges.Span, f func(rowcache.
 // Nothing reads or writes the snapshot's space before it is whole.
 type stageWarmer struct {
 	db   *DB
-	page *keyindex.Page // Nil once the row cache is full.
+	page *keyindex.Page // Nil once the row cache is full, or after Stage.SkipCaches.
 }
 
 func (w *stageWarmer) add(key, value []byte) {

@@ -3,6 +3,8 @@ package shelf
 import (
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/drover-kv/drover/internal/disk/shelf/sorted"
 )
 
@@ -31,6 +33,7 @@ type baseWriter struct {
 	dir      *directory
 	cutBytes int64 // The size at which a base ends.
 	rest     func(bytes int64) error
+	category vfs.DiskWriteCategory // Of the files that bases have to themselves.
 	bases    []*newBase
 
 	open         *newBase
@@ -101,7 +104,7 @@ func (w *baseWriter) small() bool { return w.offset() < w.dir.opts.smallBaseByte
 // write hands the first n bytes of out to the open base's own file.
 func (w *baseWriter) write(n int) (err error) {
 	if w.open.file == nil {
-		w.open.file, err = w.dir.create(baseFile)
+		w.open.file, err = w.dir.create(baseFile, w.category)
 		if err != nil {
 			return err
 		}

@@ -101,9 +101,9 @@ func (d *directory) newFile(number uint64, kind fileKind) *file {
 	return f
 }
 
-func (d *directory) create(kind fileKind) (_ *file, err error) {
+func (d *directory) create(kind fileKind, category vfs.DiskWriteCategory) (_ *file, err error) {
 	f := d.newFile(d.lastNumber.Add(1), kind)
-	f.out, err = d.opts.FS.Create(f.path(), vfs.WriteCategoryUnspecified)
+	f.out, err = d.opts.FS.Create(f.path(), category)
 	if err != nil {
 		return nil, err
 	}

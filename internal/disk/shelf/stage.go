@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
@@ -25,6 +27,12 @@ func (s *Store) Stage(span ranges.Span) *Stage {
 	rest := func(int64) error { cores.Share(); return nil }
 	return &Stage{s: s, span: span, w: baseWriter{dir: s.dir, cutBytes: s.opts.ShelfBytes, rest: rest}}
 }
+
+// Unread is the category with which a stage creates its files after SkipCache.
+const Unread vfs.DiskWriteCategory = "unread"
+
+// SkipCache says, before the first Add, that nobody is about to read the pairs.
+func (st *Stage) SkipCache() { st.w.category = Unread }
 
 // Add takes the next pair.
 func (st *Stage) Add(key, value []byte) error {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wake"
 	"github.com/drover-kv/drover/internal/disk/shelf/resident"
@@ -331,7 +333,7 @@ func (s *Store) review(f *file) {
 // filling returns *to, which it first creates if that is nil.
 func (s *Store) filling(to **file, kind fileKind) (*file, error) {
 	if *to == nil {
-		f, err := s.dir.create(kind)
+		f, err := s.dir.create(kind, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return nil, err
 		}

@@ -166,6 +166,9 @@ func (m *Manager) download(l *link, o wire.Offer, intake *flow.Intake) (engine.H
 	}
 	in := m.startInflow(l, o)
 	stage := m.cfg.Engine.Stage(o.Desc.ID)
+	if staysUnread(o) {
+		stage.SkipCaches()
+	}
 	records, err := m.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
 	in.stop()
 	if err == nil {
@@ -182,6 +185,13 @@ func (m *Manager) download(l *link, o wire.Offer, intake *flow.Intake) (engine.H
 	}
 	home, err := stage.Commit(nil)
 	return home, records, err
+}
+
+// staysUnread reports whether o makes a follower. A move for balance brings its target the leadership if the leader is what leaves,
+// and the planner keeps leaders in step with replicas that way. A drain or a repair hands them out afterwards.
+func staysUnread(o wire.Offer) bool {
+	move := o.Desc.Move
+	return o.To.Role == ranges.Learner && move.Priority == ranges.Balance && move.Source != o.From.ID
 }
 
 func (m *Manager) fill(stage engine.Stage, o wire.Offer, snapshot *snapshotReader) ([]engine.Record, error) {

@@ -513,3 +513,17 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAFollowerThatBalancesSkipsTheCaches(t *testing.T) {
+	for _, c := range []struct {
+		source   ranges.NodeID
+		priority ranges.Priority
+		to       int
+		unread   bool
+	}{{2, ranges.Balance, 3, true}, {1, ranges.Balance, 3, false}, {2, ranges.Drain, 3, false}, {2, ranges.Repair, 3, false}, {2, ranges.Balance, 2, false}} {
+		desc, _ := ranges.InitialDescriptor(2, 1, 2, 3).BeginMove(c.source, 4, c.priority)
+		if got := staysUnread(wire.Offer{Desc: desc, From: desc.Replicas[0], To: desc.Replicas[c.to]}); got != c.unread {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
