@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
@@ -18,6 +19,7 @@ import (
 )
 
 // A rig is a node with one map, and a reader. It runs one program at a time.
+// It needs virtual time: a run whose read takes 25 ms only scouts, and the offers that it has released are then no longer held.
 type rig struct {
 	*testing.T
 	data    map[string][]byte
@@ -140,123 +142,141 @@ func (r *rig) hears(want string) {
 }
 
 func TestAPostEntersTheLogOnceHoweverOftenItIsOffered(t *testing.T) {
-	r := newRig(t)
-	r.offer("a1 a2", false, 2)
-	r.offer("a1 a2 a3", false, 3)
-	r.offer("a1", false, 1)
-	r.hears("a1 a2 a3")
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.offer("a1 a2", false, 2)
+		r.offer("a1 a2 a3", false, 3)
+		r.offer("a1", false, 1)
+		r.hears("a1 a2 a3")
+	})
 }
 
 func TestPostsThatWaitForEachOtherInTurnNeedOneOfferEach(t *testing.T) {
-	r := newRig(t)
-	r.offer("b1<a1 b2<a2 b3<c1", false, 0)
-	r.offer("c1<a3 c2<b3", false, 0)
-	r.hears("")
-	r.offer("a1 a2<b1 a3<b2 a4<c2", false, 4)
-	r.hears("a1 b1 a2 b2 a3 c1 b3 c2 a4")
-	r.offer("b1<a1 b2<a2 b3<c1 b4", false, 4)
-	r.hears("b4")
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.offer("b1<a1 b2<a2 b3<c1", false, 0)
+		r.offer("c1<a3 c2<b3", false, 0)
+		r.hears("")
+		r.offer("a1 a2<b1 a3<b2 a4<c2", false, 4)
+		r.hears("a1 b1 a2 b2 a3 c1 b3 c2 a4")
+		r.offer("b1<a1 b2<a2 b3<c1 b4", false, 4)
+		r.hears("b4")
+	})
 }
 
 func TestTheRestOfAnOfferDoesNotPassAPartThatFailedToCommit(t *testing.T) {
-	r := newRig(t)
-	r.refuses = true
-	r.offer("b1 b2<a1", false, 0)
-	r.refuses = false
-	r.offer("a1", false, 1)
-	r.offer("b1 b2<a1", false, 2)
-	r.hears("a1 b1 b2")
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.refuses = true
+		r.offer("b1 b2<a1", false, 0)
+		r.refuses = false
+		r.offer("a1", false, 1)
+		r.offer("b1 b2<a1", false, 2)
+		r.hears("a1 b1 b2")
+	})
 }
 
 func TestAPostThatIsGivenUpLeavesAGapAndNeverComes(t *testing.T) {
-	r := newRig(t)
-	r.offer("b1<a1", true, 1)
-	r.hears("gap")
-	r.offer("a1 a2", false, 2)
-	r.offer("b1<a1 b2<a2", true, 2)
-	r.hears("a2 b2")
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.offer("b1<a1", true, 1)
+		r.hears("gap")
+		r.offer("a1 a2", false, 2)
+		r.offer("b1<a1 b2<a2", true, 2)
+		r.hears("a2 b2")
+	})
 }
 
 func TestAPlainMessageStaysBehindItsConnectionsPost(t *testing.T) {
-	r := newRig(t)
-	post := r.publish(EndKey, wire.Mark{Range: 'a', Number: 1}, "second")
-	r.hears("")
-	r.offer("a1", false, 1)
-	post.Mark = wire.Mark{Range: ranges.FirstRange, Number: 1}
-	r.relay(wire.PostOffer{Posts: []wire.Post{*post}}, 1)
-	if r.publish(EndKey, post.Mark, "third") != nil {
-		t.Error("a message that need not wait is posted")
-	}
-	r.hears("a1 second third")
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		post := r.publish(EndKey, wire.Mark{Range: 'a', Number: 1}, "second")
+		r.hears("")
+		r.offer("a1", false, 1)
+		post.Mark = wire.Mark{Range: ranges.FirstRange, Number: 1}
+		r.relay(wire.PostOffer{Posts: []wire.Post{*post}}, 1)
+		if r.publish(EndKey, post.Mark, "third") != nil {
+			t.Error("a message that need not wait is posted")
+		}
+		r.hears("a1 second third")
+	})
 }
 
 func TestTheLongestMessagesArriveOrLeaveAGap(t *testing.T) {
-	r := newRig(t)
-	long := func(text string) string { return text + strings.Repeat(".", MaxMessageBytes-len(text)) }
-	for i, texts := range [][]string{{long("1")}, {long("2"), "3", long("4")}, {long("5"), long("6")}} {
-		post := r.publish([]byte("k"), wire.Mark{}, texts...)
-		post.Mark = wire.Mark{Range: 'a', Number: uint64(i + 1)}
-		if post.Bytes() > wire.MaxValueBytes || i == 0 && len(r.last.Steps) > 1 {
-			t.Fatalf("the post has %d bytes, and %d steps", post.Bytes(), len(r.last.Steps))
-		} else if i == 2 {
-			delete(r.data, string(r.last.Steps[2].Key)) // It has expired.
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		long := func(text string) string { return text + strings.Repeat(".", MaxMessageBytes-len(text)) }
+		for i, texts := range [][]string{{long("1")}, {long("2"), "3", long("4")}, {long("5"), long("6")}} {
+			post := r.publish([]byte("k"), wire.Mark{}, texts...)
+			post.Mark = wire.Mark{Range: 'a', Number: uint64(i + 1)}
+			if post.Bytes() > wire.MaxValueBytes || i == 0 && len(r.last.Steps) > 1 {
+				t.Fatalf("the post has %d bytes, and %d steps", post.Bytes(), len(r.last.Steps))
+			} else if i == 2 {
+				delete(r.data, string(r.last.Steps[2].Key)) // It has expired.
+			}
+			r.relay(wire.PostOffer{Posts: []wire.Post{*post}}, 1)
 		}
-		r.relay(wire.PostOffer{Posts: []wire.Post{*post}}, 1)
-	}
-	r.hears("1....... 2....... 3 4....... 5....... gap")
+		r.hears("1....... 2....... 3 4....... 5....... gap")
+	})
 }
 
 func TestAfterASplitTheLogGoesOnBesideItsEnd(t *testing.T) {
-	r := newRig(t)
-	r.publish(EndKey, wire.Mark{}, "first")
-	r.hears("first")
-	for i := range 3 {
-		r.publish(EndKey, wire.Mark{}, "a")
-		r.end = string(r.last.Steps[2].Key)
-		r.publish(EndKey, wire.Mark{}, "b")
-		r.publish(EndKey, wire.Mark{}, "c")
-		for key := range r.last.Keys() {
-			if string(key) >= r.end {
-				t.Fatalf("after split %d a message needs the next range", i)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.publish(EndKey, wire.Mark{}, "first")
+		r.hears("first")
+		for i := range 3 {
+			r.publish(EndKey, wire.Mark{}, "a")
+			r.end = string(r.last.Steps[2].Key)
+			r.publish(EndKey, wire.Mark{}, "b")
+			r.publish(EndKey, wire.Mark{}, "c")
+			for key := range r.last.Keys() {
+				if string(key) >= r.end {
+					t.Fatalf("after split %d a message needs the next range", i)
+				}
 			}
 		}
-	}
-	r.hears("a b c a b c a b c")
+		r.hears("a b c a b c a b c")
+	})
 }
 
 // A machine that is suspended does not know for how long.
 func TestAReaderNoticesWhatHasExpiredWithoutAClock(t *testing.T) {
-	r := newRig(t)
-	r.publish(EndKey, wire.Mark{}, "heard")
-	r.hears("heard")
-	r.publish(EndKey, wire.Mark{}, "missed")
-	for _, s := range r.last.Steps {
-		if s.Options.TTL != 0 {
-			delete(r.data, string(s.Key))
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.publish(EndKey, wire.Mark{}, "heard")
+		r.hears("heard")
+		r.publish(EndKey, wire.Mark{}, "missed")
+		for _, s := range r.last.Steps {
+			if s.Options.TTL != 0 {
+				delete(r.data, string(s.Key))
+			}
 		}
-	}
-	r.publish(EndKey, wire.Mark{}, "next")
-	r.hears("gap")
-	clear(r.data) // The release before lets the end expire too.
-	r.publish(EndKey, wire.Mark{}, "anew")
-	r.hears("gap")
-	r.publish(EndKey, wire.Mark{}, "last")
-	r.hears("last")
+		r.publish(EndKey, wire.Mark{}, "next")
+		r.hears("gap")
+		clear(r.data) // The release before lets the end expire too.
+		r.publish(EndKey, wire.Mark{}, "anew")
+		r.hears("gap")
+		r.publish(EndKey, wire.Mark{}, "last")
+		r.hears("last")
+	})
 }
 
 func TestUntilTheUpgradeIsFinishedEachEntryIsOneMessage(t *testing.T) {
-	r := newRig(t)
-	r.version = version.Previous
-	if r.publish([]byte("k"), wire.Mark{}, "left") != nil {
-		t.Error("a program has left a post")
-	}
-	r.publish(EndKey, wire.Mark{}, "a")
-	r.end = string(r.last.Steps[2].Key)
-	r.publish(EndKey, wire.Mark{}, "b", "c")
-	for _, s := range r.last.Steps[1:] {
-		if !bytes.Equal(s.Key, EndKey) && codec.NewReader(s.Value).Count() != MaxChannelBytes {
-			t.Errorf("an entry is %.20q", s.Value)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.version = version.Previous
+		if r.publish([]byte("k"), wire.Mark{}, "left") != nil {
+			t.Error("a program has left a post")
 		}
-	}
-	r.hears("a b c")
+		r.publish(EndKey, wire.Mark{}, "a")
+		r.end = string(r.last.Steps[2].Key)
+		r.publish(EndKey, wire.Mark{}, "b", "c")
+		for _, s := range r.last.Steps[1:] {
+			if !bytes.Equal(s.Key, EndKey) && codec.NewReader(s.Value).Count() != MaxChannelBytes {
+				t.Errorf("an entry is %.20q", s.Value)
+			}
+		}
+		r.hears("a b c")
+	})
 }
