@@ -292,6 +292,7 @@ Written by `go run ./tools/journal`.
 - [A script was refused for as long as others kept its key busy](bugs/a-script-starves-on-a-busy-key.md)
 - [The scrub of a tray did not end when its node stopped](bugs/a-scrub-of-a-tray-outlasts-its-node.md)
 - [A transaction whose commit took over 3 s could lose some of its writes](bugs/a-slow-commit-tears-a-transaction.md)
+- [A stall of 25 ms failed the test of held offers](bugs/a-stall-failed-the-test-of-held-offers.md)
 - [A suspended node's subscribers skip messages](bugs/a-suspended-node-skips-messages.md)
 - [A test of full shelves starves in the gate](bugs/a-test-of-full-shelves-starves-in-the-gate.md)
 - [A transaction's inner steps counted as writes](bugs/a-transactions-steps-count-as-writes.md)

@@ -1421,3 +1421,29 @@ These await a verdict.
 ## Turns among scripts
 The script `txn_scripts_of_one_home_take_turns`, which was expected to fail, is gone. It sent its own Commits, and [the fix](../bugs/scripts-that-share-a-later-key-starve.md) is in the runner that decides when to send them.
 `TestProgramsThatChangeALaterKeyTakeTurns` has 30 programs in place of its two. All must succeed, in under two runs each on average.
+
+## From 0.5.0 to `c0f38f00`
+An independent check of the lines that were removed from fault tests and checkers since `88259ad7`. It read the changes, and ran only what it says.
+
+| Where | Change | Verdict |
+|---|---|---|
+| `sim/excused_test.go` | Deleted, with the kept bug `weights-have-no-budget` | **Looser, by [design](../decisions/relief.md).** Run again, it has both late nodes called slow where it demands one. Nothing now bounds how many are. What the bound was for, that relief overloads no heir, has `TestReliefOverloadsNoHeir`. Not restored |
+| `openSeeds` | One seed may end with one symptom | **Looser.** That run stops before its history is checked. The bug is real and [open](../bugs/lone-frozen-replica-waits-for-ever.md), and its script fails as expected. Any change of the protocol redraws the seed |
+| `sim/reads.go` | Reads have a horizon | As strict. It models the node's read path, and has the same conditions as `node/reads.go`. Every answer is still checked |
+| `sim/history.go` | `holdToDeadline` | Stricter for runs with slow or drifting clocks, whose deadlines were not checked at all. The same for others |
+| `sim/cascade_test.go` | 9 for `maxNodes` | The same, since that was 9 |
+| `restore_prefix_test.go` | A killed `--add` is refused, and no longer resumed | As strict. The resumption beside collections is still tested, without `--add`. Pages are counted for three keys, and not one |
+| `TestPrefixesAndGrantsWaitForTheUpgrade`, `TestABackupWithCollectionsIsRestoredDuringAnUpgrade` | All nodes are upgraded at once from 0.4.0 | As strict as can be: 0.4.0 cannot run beside this build. `NOPERM` is now demanded of the planner too |
+| `awaitPages`, `storedPages` | They scan with `Raw` | Needed, since other scans hide pages and would pass with any |
+| `shelves_test.go` | No step back before the finish, for the same reason | **A gap:** no test took a node on shelves from 0.5.0 to this build and back. `.ci/slow` now runs `TestAnUpgradeUnderLoadCanGoBackUntilItIsFinished` on shelves. It passed once |
+| `incompatible_test.go`, `upgrade_test.go` | Each case is one release later | As strict |
+| `damage_test.go` | Shelves get their own damage | The same bits in Pebble, and stricter on shelves |
+| `deleteswedge_linux_test.go`, `long_replies_linux_test.go` | The marks of known bugs are gone | Stricter |
+| `paused_front_linux_test.go`, `tools/check/redis.go` | A write on a connection that stays open must be served, and not refused | The promise [has changed](../bugs/pause-loses-a-job.md), and is weaker for a client that gives up without closing. Both test the new one fully, and have a further case of a closed connection |
+| `tools/check/refusals.go` | No `--reads lease` for the old nodes | Needed: 0.5.0 has no such flag |
+
+## Tests that failed by chance
+- `TestFoldsGoAtAnEvenPace` [has no surveys](../bugs/the-test-of-folds-counted-a-survey.md).
+- The tests of `server/messages` [run in virtual time](../bugs/a-stall-failed-the-test-of-held-offers.md).
+
+Neither has another load, limit or count. They await a verdict.
