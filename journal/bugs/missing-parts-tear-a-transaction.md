@@ -1,16 +1,29 @@
-# A missing subcommand or function still lets the rest of a transaction commit
-
-Status: open.
+# A missing subcommand or function let the rest of a transaction commit
 
 **Who found it.** An independent test of [the fix for limits](a-limit-tears-a-transaction.md). Of its 193 cases, all limits on keys, values, members, replies and messages were whole.
 
-**How it shows.** The other commands of a `MULTI` commit beside `XINFO GROUPS`, a missing subcommand of `CLIENT`, `CONFIG` or `COMMAND`, or a script that uses the name `goto`.
-A script keeps what it has done before `cjson.new`, `redis.setresp(3)`, `redis.set_repl` or `redis.REDIS_VERSION_NUM`. Redis carries out all of them. Each fails every time, so a first try shows it.
+**How it showed.** The other commands of a `MULTI` committed beside `XINFO GROUPS`, a missing subcommand of `CLIENT`, `CONFIG` or `COMMAND`, or a script that used the name `goto`.
+A script kept what it had done before `cjson.new`, `redis.setresp(3)`, `redis.set_repl` or `redis.REDIS_VERSION_NUM`. Redis carries out all of them.
+Looking for more, we found options of later versions (`SET IFNE`, `XADD KEEPREF`), `collectgarbage`, JSON with `nan`, and any of these in a script that caught the error and returned one of its own.
 
-**Cause.** Those errors are not told from a program's own mistakes.
+**Cause.** Those errors were not told from a program's own mistakes. Five global names were known by the text of their error.
 
-**What is mended.** A script of over 64 KiB, and the missing globals such as `struct`: `TestAScriptThatRedisWouldRunDiscardsItsTransactionIfDroverCannot`.
+**Fix.** A run notes that it has asked for something that Drover lacks. If it then ends in any error, it is discarded, and so is a `MULTI` with such a member.
 
-**To do.** Give the missing fields of Lua's libraries stubs that end the run, and mark the refusals of subcommands that Redis has.
+| What | How it is known |
+|---|---|
+| A global, or a field of a library | Any name that is not there. It still gives nil, so a script can test for it |
+| A command or a subcommand | Any that is unknown |
+| An option | A command that fails has a word from `optionsLeftOut`. Every option in `COMMAND DOCS` of Redis 7.0 is in the code, so the list has later ones |
+| JSON | It is valid once its numbers and strings are blanked |
+| A script's source | Any that does not compile |
 
-**Test.** `TestAMissingSubcommandOrFunctionLeavesAScriptWithoutEffect` is expected to fail.
+| Rejected | Why |
+|---|---|
+| Take every syntax error for a missing option | Built first, since it needs no list. But Redis keeps the rest after `SET k v PX 1 EX 2`, and two tests that compare random commands with it failed at once |
+| Discard a script after any error of Lua's | A worker that pops a job and cannot decode it would get the same job for ever |
+| Stubs that end the run | `if redis.set_repl then` would take the wrong branch |
+
+**Cost.** A misspelt command, global or function now discards its script too, where Redis keeps the part before it. An option of a future Redis must be added to the list.
+
+**Tests.** `TestAMissingSubcommandOrFunctionLeavesAScriptWithoutEffect` and `TestAMissingSubcommandOrOptionDiscardsItsTransaction` failed before. `TestAScriptThatFailsAsItWouldInRedisKeepsWhatItHasDone` holds the other side.

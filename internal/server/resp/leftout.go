@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -38,3 +39,21 @@ func unknownCommand(name string) string {
 
 // isLeftOut reports whether Redis has a command of this name, which Drover lacks. Those of its modules have a dot.
 func isLeftOut(name string) bool { return whyLeftOut[name] != "" || strings.Contains(name, ".") }
+
+// optionsLeftOut has the options of Redis and Valkey that Drover lacks, by their commands.
+var optionsLeftOut = map[string]string{
+	"set": "ifne ifdeq ifdne", "hscan": "novalues", "zscan": "noscores", "zrank": "withscore", "zrevrank": "withscore",
+	"zunion": "count", "zinter": "count", "zunionstore": "count", "zinterstore": "count",
+	"xadd": "keepref delref acked idmp idmpauto", "xtrim": "keepref delref acked", "xread": "+ maxcount maxsize", "xinfo": "full help groups consumers",
+}
+
+// failsForALack reports whether a command with this error may be one that Redis would have carried out.
+// Such an option is mostly taken for a misplaced argument, and so gets any kind of ERR.
+func failsForALack(name string, args [][]byte, text string) bool {
+	if strings.HasPrefix(text, "ERR unknown ") { // A command or a subcommand.
+		return true
+	}
+	return strings.HasPrefix(text, "ERR ") && slices.ContainsFunc(strings.Fields(optionsLeftOut[name]), func(option string) bool {
+		return slices.ContainsFunc(args, func(arg []byte) bool { return is(arg, option) })
+	})
+}

@@ -141,9 +141,7 @@ func buildEval(c *conn, args [][]byte) *command {
 	}
 	if c != nil {
 		if _, _, err := scripts.load(args[0], c.await); err != nil {
-			refused := refusing(err.Error())
-			refused.fitForRedis = len(args[0]) > script.MaxSourceBytes
-			return refused
+			return refusingUnlikeRedis(err.Error()) // Our compiler's faults are not all Redis's.
 		}
 	}
 	return programOn(1)(nil, args[2:2+n])
@@ -182,17 +180,18 @@ func evalWith(access Access) routine {
 		if s.ReadOnly {
 			within.access = min(within.access, ReadOnly)
 		}
-		reply, err := s.Run(script.Env{Keys: args[2 : 2+n], Args: args[2+n:], RESP3: in.resp3, Meter: in.meter, Call: func(args [][]byte) ([]byte, error) {
-			if strings.HasPrefix(string(lower(args[0])), "eval") {
+		lacks := func() { within.lacked = true }
+		reply, err := s.Run(script.Env{Keys: args[2 : 2+n], Args: args[2+n:], RESP3: in.resp3, Meter: in.meter, Lacks: lacks, Call: func(args [][]byte) ([]byte, error) {
+			if isScript(args[0]) {
 				return appendError(nil, errNotFromScript), nil
 			} else if slices.ContainsFunc(args, func(arg []byte) bool { return len(arg) > wire.MaxValueBytes }) {
 				return nil, unlikeRedis(strings.TrimPrefix(string(errLongValue), "ERR "))
 			}
 			return within.do(args)
 		}})
-		// A script may probe for a command, and do without. One that fails after that has been cut short where Redis would have gone on.
-		if text, failed := bytes.CutPrefix(reply, []byte("-ERR ")); failed && (within.lacked || script.NamesAMissingGlobal(text)) {
-			return nil, unlikeRedis(bytes.TrimSpace(text))
+		// A script may probe for a command or a function, and do without. One that fails after that has been cut short where Redis would have gone on.
+		if within.lacked && isError(reply) {
+			return nil, unlikeRedisBy(reply)
 		}
 		return reply, err
 	}

@@ -163,7 +163,7 @@ func (c *conn) commandOf(t *transaction, conditions []wire.Condition) *command {
 			return refusing(members[i].errorText() + "; the transaction is discarded")
 		} else if members[i].errorText() == string(errNoScript) { // Redis would run the others, but only another node may know the script. See unstored.
 			return refusing(errLacksScript)
-		} else if members[i].fitForRedis {
+		} else if members[i].fitForRedis || failsForALack(q.verb.name, q.args, members[i].errorText()) {
 			return refusing(discardedFor + members[i].why)
 		}
 	}

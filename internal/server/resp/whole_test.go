@@ -2,13 +2,13 @@ package resp
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/server/script"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // Redis carries out each of these, so no program expects the commands beside one to commit without it.
@@ -83,15 +83,53 @@ func TestAScriptThatRedisWouldRunDiscardsItsTransactionIfDroverCannot(t *testing
 	}
 }
 
-func TestAMissingSubcommandOrFunctionLeavesAScriptWithoutEffect(t *testing.T) {
-	if knownbug.Expect(t, "missing-parts-tear-a-transaction", "want 'kept'") {
-		return
-	}
+// Some version of Redis takes each of these.
+var wordsThatDroverLacks = [][]string{
+	{"XINFO", "GROUPS", "s"}, {"XINFO", "CONSUMERS", "s", "g"}, {"XINFO", "STREAM", "s", "FULL"}, {"XINFO", "HELP"},
+	{"XADD", "s", "KEEPREF", "*", "f", "v"}, {"XTRIM", "s", "MAXLEN", "1", "ACKED"}, {"SET", "k", "v", "IFNE", "w"},
+	{"ZUNIONSTORE", "u", "1", "z", "AGGREGATE", "COUNT"}, {"ZRANK", "z", "m", "WITHSCORE"}, {"XREAD", "STREAMS", "s", "+"},
+}
+
+func TestAMissingSubcommandOrOptionDiscardsItsTransaction(t *testing.T) {
 	c := open(t, nil).dial()
-	for _, lacking := range []string{"redis.call('xinfo', 'groups', 's')", "cjson.new()"} {
+	for _, lacking := range slices.Concat(wordsThatDroverLacks, [][]string{
+		{"CLIENT", "NO-EVICT", "on"}, {"CLIENT", "TRACKING", "on"}, {"CONFIG", "SET", "save", ""}, {"COMMAND", "COUNT"},
+		{"EVAL", "local goto = 1 return goto", "0"}, {"EVAL", "return cjson.new()", "0"},
+	}) {
 		c.script("SET job kept => OK")
-		c.sendRaw(encode("EVAL", "redis.call('del', 'job') return "+lacking, "0"))
-		c.expect("-ERR")
+		c.sendRaw(encode("multi") + encode("DEL", "job") + encode(lacking...) + encode("exec"))
+		c.expect("OK", "QUEUED")
+		c.reply() // A wrong count of arguments is refused at once.
+		c.expectError(fmt.Sprint(lacking))
 		c.script("GET job => 'kept'")
+	}
+}
+
+func TestAMissingSubcommandOrFunctionLeavesAScriptWithoutEffect(t *testing.T) {
+	c := open(t, nil).dial()
+	calls := []string{"cjson.new()", "redis.setresp(3)", "redis.set_repl(redis.REPL_ALL)", "redis.REDIS_VERSION_NUM > 0", "assert(redis.REDIS_VERSION)",
+		"server.acl_check_cmd('get', 'k')", "('').dump()", "collectgarbage()", "cjson.decode('[nan, 0x10, \"\\n\"]')", "redis.call('ofnextyear')"}
+	for _, words := range wordsThatDroverLacks {
+		calls = append(calls, "redis.call('"+strings.Join(words, "', '")+"')")
+	}
+	for _, lacking := range calls {
+		for _, ending := range []string{"return %s", "pcall(function() return %s end) return redis.error_reply('OWN failure')"} {
+			c.script("SET job kept => OK")
+			c.sendRaw(encode("EVAL", "redis.call('del', 'job') "+fmt.Sprintf(ending, lacking), "0"))
+			c.expectError(lacking)
+			c.script("GET job => 'kept'")
+		}
+		c.sendRaw(encode("EVAL", "if not pcall(function() return "+lacking+" end) then return redis.call('del', 'job') end", "0"))
+		c.expect("1")
+	}
+}
+
+// A worker that pops a job which it cannot read must get past it.
+func TestAScriptThatFailsAsItWouldInRedisKeepsWhatItHasDone(t *testing.T) {
+	c := open(t, nil).dial()
+	for _, failing := range []string{"cjson.decode('{\"cut')", "cjson.decode('words')", "({}).absent()", "error('ERR syntax error', 0)", "redis.error_reply('ERR syntax error')", "redis.call('incrby', 'n', 'x')"} {
+		c.script("SET job kept => OK")
+		c.sendRaw(encode("multi") + encode("EVAL", "redis.call('del', 'job') return "+failing, "0") + encode("EXISTS", "job") + encode("exec"))
+		c.expect("OK", "QUEUED", "QUEUED", "[-ERR 0]")
 	}
 }

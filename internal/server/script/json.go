@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -96,10 +97,17 @@ func (m *machine) encodeTable(out *text, t *lua.LTable, depth int) {
 	}
 }
 
+// looseTokens matches the strings and numbers of Redis's cjson, which also takes such as nan, 0x10 and a raw line end.
+var looseTokens = regexp.MustCompile(`"(?s:[^"\\]|\\.)*"|[-+\d][-+.\w]*|(?i:inf|nan)\w*`)
+
 func (m *machine) decodeJSON(l *lua.LState) int {
 	d := decoder{m, textAt(l, 1)}
 	m.spend(2 * len(d.rest))
 	if !json.Valid([]byte(d.rest)) {
+		m.work(len(d.rest))
+		if json.Valid(looseTokens.ReplaceAllLiteral([]byte(d.rest), []byte(`""`))) {
+			m.lack()
+		}
 		l.RaiseError("Expected valid JSON")
 	}
 	return push(l, d.value(0))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"regexp"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -38,7 +37,8 @@ func newMachine() *machine {
 	l.Env = m.freeze(l.NewTable())
 	m.freeze(m.globals).RawSetString("_G", l.Env)
 	m.globals.Metatable = l.SetFuncs(l.NewTable(), map[string]lua.LGFunction{"__index": func(l *lua.LState) int {
-		l.RaiseError(noGlobal+"'%.100s'", l.ToString(2))
+		m.lack()
+		l.RaiseError("Script attempted to access nonexistent global variable '%.100s'", l.ToString(2))
 		return 0
 	}})
 	guard := l.SetFuncs(m.freeze(l.NewTable()), map[string]lua.LGFunction{"__newindex": m.owning(nil)})
@@ -54,8 +54,13 @@ func (m *machine) freeze(t *lua.LTable) *lua.LTable {
 	return t
 }
 
+// module makes a library. A name that it lacks gives nil, since scripts test for those.
 func (m *machine) module(name string, functions map[string]lua.LGFunction) *lua.LTable {
 	t := m.l.SetFuncs(m.freeze(m.l.NewTable()), functions)
+	t.Metatable = m.l.SetFuncs(m.freeze(m.l.NewTable()), map[string]lua.LGFunction{"__index": func(*lua.LState) int {
+		m.lack()
+		return 0
+	}})
 	m.globals.RawSetString(name, t)
 	return t
 }
@@ -204,8 +209,3 @@ func (m *machine) openMath(module *lua.LTable) {
 	t.RawSetString("pi", lua.LNumber(math.Pi))
 	t.RawSetString("huge", lua.LNumber(math.Inf(1)))
 }
-
-const noGlobal = "Script attempted to access nonexistent global variable "
-
-// NamesAMissingGlobal reports whether a script's error is that for a global which Redis has.
-var NamesAMissingGlobal = regexp.MustCompile(noGlobal + `'(struct|coroutine|load|loadstring|os)'`).Match

@@ -46,6 +46,9 @@ type Env struct {
 	// Call carries out a command, and returns its reply in RESP2. It tells the Meter.
 	Call func(args [][]byte) ([]byte, error)
 
+	// Lacks, if set, is told whenever the script asks for something that Redis's Lua may have, and ours has not.
+	Lacks func()
+
 	Meter *Meter
 }
 
@@ -159,6 +162,12 @@ func (m *machine) spend(bytes int) {
 		m.stop(m.Meter.Reserve(more + pieceBytes))
 		m.granted += more + pieceBytes
 		m.work(stepsPerLook)
+	}
+}
+
+func (m *machine) lack() {
+	if m.Lacks != nil {
+		m.Lacks()
 	}
 }
 
