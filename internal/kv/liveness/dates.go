@@ -38,7 +38,7 @@ func (t *Tracker) agreeOnDate() {
 	for _, p := range t.order {
 		if p.shared > 0 && p.last.Date != 0 {
 			others = others || !p.support.Load().sameClock
-			dates = append(dates, p.last.Date-millisOf(p.last.Sent.Add(time.Duration(p.lead.most.Load())))-1)
+			dates = append(dates, p.last.Date-millisOf(p.last.Sent.Add(time.Duration(p.lead.most.Load())-t.lostBehind(p)))-1)
 		}
 	}
 	if !others {
