@@ -80,11 +80,14 @@ type Timing struct {
 	// Margin is the most that the clock will ever have gained since this entry, in whole milliseconds. Only one that
 	// may give deadlines has it, from version.Margins on. It follows a Retention that is encoded as its complement.
 	Margin time.Duration
+
+	// NoDeadlines says that the batch gives none, from version.NoDeadlines on. It is encoded as a Margin of zero.
+	NoDeadlines bool
 }
 
 func (t Timing) append(b []byte) []byte {
 	b = appendMillis(b, cmp.Or(-t.Reading, t.Elapsed))
-	if t.Margin == 0 {
+	if t.Margin == 0 && !t.NoDeadlines {
 		return codec.AppendInt(b, t.Retention/time.Second)
 	}
 	return appendMillis(codec.AppendInt(b, ^(t.Retention/time.Second)), t.Margin)
@@ -95,6 +98,7 @@ func readTiming(r *codec.Reader) Timing {
 	t := Timing{Elapsed: max(first, 0), Reading: max(-first, 0), Retention: time.Duration(max(seconds, ^seconds)) * time.Second}
 	if seconds < 0 {
 		t.Margin = readMillis(r)
+		t.NoDeadlines = t.Margin == 0
 	}
 	return t
 }

@@ -191,18 +191,18 @@ func (p Position) Before(q Position) bool {
 // Birth is the position of a range that has applied nothing of its own.
 var Birth = Position{Term: birthTerm, Index: BirthIndex}
 
-// Wrote returns a position that no write is later than, if the range is Dated.
+// Wrote returns a position that no write which gave a deadline is later than, if the range is Dated.
 func (s *State) Wrote() Position { return s.expiry.lastWrite }
 
-// Dated reports whether the range has deadlines, and has had a Timing.Reading with its last write or since.
+// Dated reports whether the range has deadlines, and has had a Timing.Reading with the last write that gave one, or since.
 func (s *State) Dated() bool { return s.expiry.lastWrite != Position{} }
 
 // noteBatch follows a batch that leaves the range with deadlines.
 func (s *State) noteBatch(c Writes) {
-	switch empty := len(c.encoded) == 0; {
-	case c.Reading != 0 && (!empty || !s.Dated()):
+	switch mayGive := len(c.encoded) > 0 && !c.NoDeadlines; {
+	case c.Reading != 0 && (mayGive || !s.Dated()):
 		s.expiry.lastWrite = Position{Term: s.AppliedTerm, Index: s.Applied}
-	case !empty:
+	case mayGive:
 		s.expiry.lastWrite = Position{}
 	}
 }
