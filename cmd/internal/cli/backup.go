@@ -67,6 +67,7 @@ An incomplete or damaged backup is refused before anything is written. If the re
 is interrupted, the same command resumes it. Clients are refused until it has finished.
 
 With --prefix it loads only the keys that begin so, into a cluster that goes on serving.
+Without --add, clients are kept out of its target until it ends.
 It changes no key that exists. To undo a mistake, restore --into another prefix, and compare.
 A restore of a prefix with --add cannot be resumed: give it up with --dismiss.
 

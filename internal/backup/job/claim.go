@@ -27,7 +27,7 @@ type restore struct {
 	record   worker.Restore  // What the system range is known to hold.
 	recovery ranges.Recovery // The cluster's latest, when the record was read.
 	found    worker.Survey   // Of a prefix.
-	ofPrefix bool            // It is the job of RestorePrefix, which has none of those steps.
+	ofPrefix bool            // It is the job of RestorePrefix, which has steps of its own.
 }
 
 // look reads the record, and searches the cluster for a key.

@@ -56,6 +56,15 @@ func RestorePrefix(ctx context.Context, cfg Config, p Prefix) (PrefixRestored, e
 	if err != nil {
 		return PrefixRestored{}, fmt.Errorf("%w; nothing was written", err)
 	}
+	result := func() (PrefixRestored, error) {
+		return PrefixRestored{Backup: m.Summary, Keys: j.loaded.Keys, Kept: j.loaded.Kept, Expired: j.loaded.Expired, Parts: len(m.Parts), Resumed: resumed}, restoredWith(tears(m, r.found))
+	}
+	if r.record.Opening() { // A command was interrupted at its very end.
+		if err := r.resumeOpening(ctx); err != nil {
+			return PrefixRestored{}, err
+		}
+		return result()
+	}
 	if err := r.swap(ctx, mine); err != nil {
 		return PrefixRestored{}, err
 	}
@@ -70,7 +79,7 @@ func RestorePrefix(ctx context.Context, cfg Config, p Prefix) (PrefixRestored, e
 	if torn := j.checked.KeptTorn; torn.Count > 0 {
 		return PrefixRestored{}, fmt.Errorf("the restore has ended, but has left collections that were damaged already; delete them, and run it again with --add:%s", list(torn))
 	}
-	return PrefixRestored{Backup: m.Summary, Keys: j.loaded.Keys, Kept: j.loaded.Kept, Expired: j.loaded.Expired, Parts: len(m.Parts), Resumed: resumed}, restoredWith(tears(m, r.found))
+	return result()
 }
 
 // preparePrefix checks the cluster and the backup, and returns the record with which this run will load.
@@ -92,7 +101,7 @@ func (r *restore) preparePrefix(ctx context.Context, p Prefix) (mine worker.Rest
 	case !resumed && found.Key != nil && !p.Add:
 		return mine, false, fmt.Errorf("the cluster has keys under %q, such as %.40q: restore --into another prefix, or give --add to restore only those that it lacks", p.Into, *found.Key)
 	}
-	// An earlier run's parts are loaded again, since the operator may have cleared the prefix, or a recovery have lost keys.
+	// An earlier run's parts are loaded again, since a recovery may have lost keys, or the operator have cleared a prefix that had no fence.
 	mine = worker.Restore{
 		Backup: r.manifest.ID, Run: rand.Uint64(), Recovery: r.recovery, Unproven: p.Add,
 		Selection: &worker.Selection{Prefix: p.From, Into: p.Into, Copy: tree.Copy(rand.Uint64())},
@@ -107,7 +116,10 @@ func (r *restore) preparePrefix(ctx context.Context, p Prefix) (mine worker.Rest
 		return mine, false, fmt.Errorf("the backup has no key that begins with %q", p.From)
 	}
 	mine.Unpaged = worker.Restore{}.With(r.unpaged).Loaded
-	return mine, resumed, nil
+	if !p.Add && !last.Opening() && r.Status.Version >= version.Fences {
+		mine.Gate, err = r.newFence(ctx, p.Into, found.Whole)
+	}
+	return mine, resumed, err
 }
 
 // lookAtPrefix is look for a prefix.
@@ -119,6 +131,9 @@ func (r *restore) lookAtPrefix(ctx context.Context, into api.Key) (worker.Prefix
 
 // loadPrefix goes on from the record, through both passes of its Selection. Each ends only when none of its writes can still apply.
 func (r *restore) loadPrefix(ctx context.Context) error {
+	if err := r.sendFence(ctx); err != nil {
+		return err
+	}
 	for {
 		if err := r.load(ctx); err != nil {
 			return err
@@ -131,7 +146,7 @@ func (r *restore) loadPrefix(ctx context.Context) error {
 		heads.Heads = true
 		next.Selection, next.Run, next.Loaded, next.Complete = &heads, rand.Uint64(), next.Unpaged, false
 		if r.record.Selection.Heads || len(unloaded(r.manifest, next)) == 0 {
-			return r.swap(ctx, worker.Restore{Run: next.Run, Recovery: r.recovery})
+			return r.endPrefix(ctx)
 		} else if err := r.swap(ctx, next); err != nil {
 			return err
 		}
@@ -150,9 +165,9 @@ func (j *job) dismissPrefix(ctx context.Context) error {
 		}
 		// The new owner ends the run, if that still goes on. No page may count as garbage while its head can still be written.
 		mine := r.record
-		mine.Run = rand.Uint64()
+		mine.Run, mine.Complete = rand.Uint64(), false
 		if mine.Recovery != r.recovery {
-			mine.Recovery, mine.Loaded, mine.Complete = r.recovery, nil, false
+			mine.Recovery, mine.Loaded = r.recovery, nil
 			mine.Selection = &worker.Selection{Prefix: mine.Selection.Prefix, Into: mine.Selection.Into, Copy: tree.Copy(rand.Uint64())}
 		}
 		if err := r.swap(ctx, mine); err != nil && says(err, worker.ErrTakenOver) {
@@ -162,7 +177,7 @@ func (j *job) dismissPrefix(ctx context.Context) error {
 		} else if !awaitPermits(ctx) {
 			return ctx.Err()
 		}
-		return r.swap(ctx, worker.Restore{Run: mine.Run, Recovery: r.recovery})
+		return r.endPrefix(ctx)
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/routing/router"
 )
@@ -20,18 +22,30 @@ const (
 
 // setGate returns when every range has the gate, or a higher one.
 func (w *Worker) setGate(ctx context.Context, gate wire.Gate) (rpc.None, error) {
+	return w.setFence(ctx, Fence{Gate: gate})
+}
+
+// A Fence is a gate for the ranges that have keys with a prefix.
+type Fence struct {
+	Gate   wire.Gate
+	Prefix api.Key
+}
+
+// setFence is setGate for those.
+func (w *Worker) setFence(ctx context.Context, f Fence) (rpc.None, error) {
+	span := ranges.Prefixed(string(f.Prefix))
 	db := w.cfg.Node.NewRouter()
 	defer db.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(gatesAtOnce)
 	// The node's routes only divide the work. They may be stale, or missing.
-	for start, more := "", true; more; {
-		from, to := start, ""
-		if route, known := w.cfg.Node.Locate([]byte(from)); known && route.Desc.Span.End > from {
+	for start, more := span.Start, true; more; {
+		from, to := start, span.End
+		if route, known := w.cfg.Node.Locate([]byte(from)); known && route.Desc.Span.End > from && span.Contains([]byte(route.Desc.Span.End)) {
 			to = route.Desc.Span.End
 		}
-		group.Go(func() error { return setGateWithin(ctx, db, gate, from, to) })
-		start, more = to, to != ""
+		group.Go(func() error { return setGateWithin(ctx, db, f.Gate, from, to) })
+		start, more = to, to != span.End
 	}
 	return rpc.None{}, group.Wait()
 }

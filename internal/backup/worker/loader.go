@@ -3,6 +3,8 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
+	"hash/fnv"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +39,8 @@ type loader struct {
 	db     *router.Router
 	run    uint64
 	only   *Selection
+	fenced bool
+	part   string
 	permit clock.Time // Until when writes may enter a log. See PermitTime.
 	gated  bool       // The permit is for a restore that has closed the ranges.
 
@@ -57,7 +61,7 @@ type loader struct {
 }
 
 func newLoader(req PartRequest, agreed func(own clock.Time) clock.Time) *loader {
-	return &loader{run: req.Run, only: req.Selection, present: req.Present, age: req.Age, asked: agreed(req.AgedAt()), agreed: agreed}
+	return &loader{run: req.Run, only: req.Selection, fenced: req.Fenced, part: req.Part.Name, present: req.Present, age: req.Age, asked: agreed(req.AgedAt()), agreed: agreed}
 }
 
 // A put is one write of a batch. It implements router.Receiver.
@@ -90,7 +94,7 @@ func (p *put) Receive(resp wire.Response, err error) {
 }
 
 func (l *loader) add(ctx context.Context, r archive.Record) error {
-	p, isPresent := l.only.putOf(r), l.present.Has(l.records)
+	p, isPresent := l.only.putOf(r, l.fenced), l.present.Has(l.records)
 	l.records++
 	if p != nil && isPresent && !p.hidden {
 		l.kept++
@@ -156,19 +160,59 @@ func (l *loader) ageBatch() {
 	}
 }
 
+// A bundle is writes that are sent as one transaction. It implements router.Receiver.
+type bundle []*put
+
+func (b bundle) Receive(resp wire.Response, err error) {
+	outcomes := make([]wire.Outcome, len(b))
+	resp, err = settled(resp, err)
+	applied := err == nil && resp.Code == wire.OK
+	if applied {
+		outcomes, err = wire.ReadOutcomes(resp.Value, len(b)+1)
+	}
+	for i, p := range b {
+		p.err, p.stored = err, applied && outcomes[i].Code == wire.OK
+		p.done.Done()
+	}
+}
+
+// sendOnce sends keys that clients can see and delete, so that no later try writes them again. They commit with the batch's
+// receipt, unless that exists. Every try of a run cuts its part into the same batches.
+func (l *loader) sendOnce(b bundle) {
+	name := fnv.New64a()
+	fmt.Fprint(name, l.part, "/", l.records)
+	receipt := l.only.receipt(name.Sum64())
+	t := wire.Transaction{Conditions: []wire.Condition{{Test: wire.Absent, Key: receipt}}}
+	for _, p := range b {
+		t.Steps = append(t.Steps, wire.StepOf(&p.req))
+	}
+	t.Steps = append(t.Steps, wire.Step{Op: wire.Put, Key: receipt})
+	req := t.Request()
+	req.Options.Flags |= wire.Raw
+	l.db.SubmitUntil(&req, l.permit, b)
+}
+
 // send tries each write of the batch until the permit runs out, and leaves in it those that failed.
 func (l *loader) send() (err error) {
 	l.ageBatch()
 	var done sync.WaitGroup
+	var exposed bundle
 	done.Add(len(l.batch))
 	for _, p := range l.batch {
 		p.done = &done
+		if !p.hidden && p.ticket == nil && !l.fenced {
+			exposed = append(exposed, p)
+			continue
+		}
 		if l.gated {
 			p.req.Options.Flags |= wire.ForRestore
 		}
 		req := *p.request()
 		req.Options.Flags |= wire.Raw
 		l.db.SubmitUntil(&req, l.permit, p)
+	}
+	if len(exposed) > 0 {
+		l.sendOnce(exposed)
 	}
 	done.Wait()
 	failed := l.batch[:0]

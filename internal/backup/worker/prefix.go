@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,7 +23,8 @@ import (
 //
 // A collection appears whole or not at all. It gets a new ID, so that it shares no page with a live one. A first pass writes
 // its pages and a ticket. A second trades the ticket for the head, which thus appears once however often a part is loaded.
-// TestAPrefixIsRestoredBesideCollections checks that.
+// TestAPrefixIsRestoredBesideCollections checks that. Any other key is written once too: see loader.sendOnce.
+// Behind a fence no client can delete a key, so neither is needed.
 type Selection struct {
 	Prefix api.Key   `json:"prefix"`
 	Into   api.Key   `json:"into"` // Takes the place of Prefix.
@@ -86,7 +88,7 @@ func (s *Selection) survey(r archive.Record, found *PartResult) error {
 }
 
 // putOf returns what this pass writes for a record, or nil.
-func (s *Selection) putOf(r archive.Record) *put {
+func (s *Selection) putOf(r archive.Record, fenced bool) *put {
 	if wire.IsMessage(r.Key) { // The log of messages speaks of its own cluster's ranges.
 		return nil
 	} else if s == nil {
@@ -100,6 +102,9 @@ func (s *Selection) putOf(r archive.Record) *put {
 	}
 	head, ticket := s.Copy.Head(key, r.Value)
 	switch {
+	case ticket != nil && s.Heads && fenced:
+	case ticket != nil && fenced:
+		return nil
 	case ticket != nil && s.Heads:
 		return &put{req: wire.Request{Op: wire.PutIfAbsent, Key: key, Value: head}, ttl: r.TTL, ticket: ticket}
 	case ticket != nil:
@@ -146,7 +151,43 @@ func (w *Worker) checkPrefix(ctx context.Context, into api.Key) (v PrefixVacancy
 
 // swapPrefix is swapRestore for the record of a Selection.
 func (w *Worker) swapPrefix(ctx context.Context, change RestoreChange) (rpc.None, error) {
-	return rpc.None{}, w.swapRecord(ctx, api.PrefixRestoreKey, change)
+	err := w.swapRecord(ctx, api.PrefixRestoreKey, change)
+	if err == nil && change.New.Backup == "" && change.Old.Gate == 0 && change.Old.Selection != nil {
+		_ = w.dropReceipts(ctx, change.Old.Selection) // Any that are left are garbage.
+	}
+	return rpc.None{}, err
+}
+
+// receipt returns the key that says that a batch has been written. It counts as a page of a collection that does not exist.
+func (s *Selection) receipt(batch uint64) []byte {
+	owner := []byte(s.Into[:min(len(s.Into), tree.MaxNameBytes-8)])
+	return wire.PageKey(binary.BigEndian.AppendUint64(owner, uint64(s.Copy)), batch, 0)
+}
+
+// dropReceipts is for a Selection of which no write can still apply.
+func (w *Worker) dropReceipts(ctx context.Context, s *Selection) error {
+	ctx, cancel := context.WithTimeout(ctx, systemTimeout)
+	defer cancel()
+	db := w.cfg.Node.NewRouter()
+	defer db.Close()
+	scan := wire.Request{Op: wire.Scan, Key: s.receipt(0), End: append(s.receipt(math.MaxUint64), 0), Limit: batchKeys, Options: wire.Options{Flags: wire.Raw}}
+	for len(scan.Key) > 0 {
+		page, err := settled(db.Do(ctx, scan))
+		var drop wire.Transaction
+		for _, pair := range page.Pairs {
+			drop.Steps = append(drop.Steps, wire.Step{Op: wire.Delete, Key: pair.Key})
+		}
+		if len(drop.Steps) > 0 {
+			req := drop.Request()
+			req.Options.Flags |= wire.Raw
+			_, err = settled(db.Do(ctx, req))
+		}
+		if err != nil {
+			return err
+		}
+		scan.Key = page.Resume
+	}
+	return nil
 }
 
 // findPresent notes the records of a part whose keys the cluster has. A restore looks at all parts before it loads any,
@@ -185,7 +226,7 @@ func (w *Worker) findPresent(ctx context.Context, req PartRequest, content []byt
 // isTorn reports whether a collection that serves lacks pages, or has some of another time. It cannot tell of one that keeps changing.
 func isTorn(ctx context.Context, db *router.Router, key []byte, pace *pacer) (bool, error) {
 	const tries = 3
-	raw, last := wire.Options{Flags: wire.Raw}, []byte(nil)
+	raw, last := wire.Options{Flags: wire.Raw | wire.ForRestore}, []byte(nil)
 	for try := 0; ; try++ {
 		head, err := settled(db.Do(ctx, wire.Request{Op: wire.Get, Key: key, Options: raw}))
 		_, id, balance := tree.Weigh(key, head.Value)

@@ -44,7 +44,8 @@ type Restore struct {
 	// With a Selection it says that the target did not have to be empty, so that no other run may go on.
 	Unproven bool `json:"unproven,omitempty"`
 
-	// Selection is set if only a prefix is restored. Such a record is kept under api.PrefixRestoreKey, and has no gate.
+	// Selection is set if only a prefix is restored. Such a record is kept under api.PrefixRestoreKey, and its gate is only for the prefix.
+	// It has none if its keys are added to others.
 	Selection *Selection `json:"selection,omitempty"`
 	// Unpaged is the Loaded with which its second pass begins.
 	Unpaged Bits `json:"unpaged,omitempty"`
@@ -243,6 +244,7 @@ type PartRequest struct {
 	Since   clock.Time    `json:",omitempty"`
 
 	Selection *Selection `json:",omitempty"` // That of the Restore.
+	Fenced    bool       `json:",omitempty"` // That has a gate.
 	Looks     bool       `json:",omitempty"` // For CheckPart of a Selection: its target has keys, so find which.
 	Recovered bool       `json:",omitempty"` // With Looks: a recovery may have torn those that are collections.
 	Present   Bits       `json:",omitempty"` // For LoadPart: what CheckPart has found. Those records are left out.

@@ -48,6 +48,7 @@ const (
 
 	CheckPrefix rpc.Method[api.Key, PrefixVacancy]  = "backup/check-prefix"
 	SwapPrefix  rpc.Method[RestoreChange, rpc.None] = "backup/swap-prefix"
+	SetFence    rpc.Method[Fence, rpc.None]         = "backup/set-fence"
 
 	Hold           rpc.Method[HoldRequest, rpc.None]     = "backup/hold"
 	EndHold        rpc.Method[InstantID, instant.Report] = "backup/end-hold"
@@ -119,6 +120,7 @@ func New(cfg Config) *Worker {
 	handle(w, CheckVacancy, w.checkVacancy)
 	handle(w, SwapRestore, w.swapRestore)
 	handle(w, SetGate, w.setGate)
+	handle(w, SetFence, w.setFence)
 	handle(w, CheckPrefix, w.checkPrefix)
 	handle(w, SwapPrefix, w.swapPrefix)
 	handle(w, FindStrays, w.findStrays)

@@ -14,4 +14,18 @@ func (g Gate) Closed() bool { return g%2 != 0 }
 func (g Gate) Opened(latest ranges.Recovery) Gate { return max(g+g%2, Gate(latest)<<32) }
 
 // Reclosed returns the closed gate that follows Opened.
-func (g Gate) Reclosed(latest ranges.Recovery) Gate { return g.Opened(latest) + 1 }
+func (g Gate) Reclosed(latest ranges.Recovery) Gate {
+	next := g.Opened(latest) + 1
+	if next.Fences() {
+		return next + 2
+	}
+	return next
+}
+
+const fenceBits = 0xff
+
+// Fences reports whether g closes only the ranges of a prefix. The cluster serves meanwhile, so scans and backups pass such a gate.
+func (g Gate) Fences() bool { return g&fenceBits == fenceBits }
+
+// Fenced is Reclosed for one of those.
+func (g Gate) Fenced(latest ranges.Recovery) Gate { return g.Opened(latest) | fenceBits }

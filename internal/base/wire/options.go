@@ -84,7 +84,7 @@ const (
 	// KeysOnly has a Get or a Scan answer with empty values.
 	KeysOnly
 
-	// ForRestore marks a Get, a Put, a Scan or a SetGate as a restore's, which passes a closed Gate. Only nodes may set it.
+	// ForRestore marks a Get, a Put, a PutIfAbsent, a Scan or a SetGate as a restore's, which passes a closed Gate. Only nodes may set it.
 	ForRestore
 
 	// ReturnVersion has a Get answer with a Number. If two answers have the same code and the same
@@ -169,7 +169,7 @@ func (o Options) check(op Op) error {
 	case Expire:
 		allowed, takesTTL = ReturnOld|IfNoTTL|IfTTL|IfLater|IfSooner, true
 	}
-	if op == Get || op == Put || op == Scan || op == SetGate {
+	if op == Get || op == Put || op == PutIfAbsent || op == Scan || op == SetGate {
 		allowed |= ForRestore
 	}
 	if op >= Put && op <= Expire && op != Delete && op != OrderedGet {

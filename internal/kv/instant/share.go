@@ -49,7 +49,7 @@ func (s *Share) Add(state *statemachine.State, term ranges.Term, rangeClock time
 	c := Claim{Desc: state.Desc, Term: term, EndEra: state.Edges().EndEra, Bytes: state.Size.Credible()}
 	f := frozenRange{home: state.Home, decoder: state.Decoder()}
 	f.decoder.Clock = max(f.decoder.Clock, rangeClock)
-	if state.Access.Closed() {
+	if state.Access.Hides() {
 		c.Closed = state.Access.Reason()
 	}
 	for in := range state.Transactions().Intents() {

@@ -17,9 +17,12 @@ type Access struct {
 // Closed reports whether clients are refused.
 func (a Access) Closed() bool { return a.Founders != 0 || a.Gate.Closed() }
 
-// Refuses reports whether a request with these options must be refused.
-func (a Access) Refuses(o wire.Options) bool {
-	return a.Founders != 0 || a.Gate.Closed() && !o.Has(wire.ForRestore)
+// Hides reports whether scans and backups are refused too.
+func (a Access) Hides() bool { return a.Founders != 0 || a.Gate.Closed() && !a.Gate.Fences() }
+
+// Refuses reports whether a request must be refused.
+func (a Access) Refuses(req *wire.Request) bool {
+	return a.Founders != 0 || a.Gate.Closed() && !req.Options.Has(wire.ForRestore) && (req.Op != wire.Scan || a.Hides())
 }
 
 // Reason tells a client why it is refused.
@@ -27,6 +30,8 @@ func (a Access) Reason() string {
 	switch {
 	case a.Founders != 0:
 		return "the cluster is new, and its first nodes have not all taken their replicas; see `drover status`"
+	case a.Gate.Fences():
+		return "the key's prefix is being restored; if `drover restore` has stopped, run it again, or give it up with --dismiss"
 	case a.Gate.Closed():
 		return "a restore is unfinished; if `drover restore` has stopped, run it again, or give it up with --dismiss"
 	}

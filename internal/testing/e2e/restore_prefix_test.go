@@ -18,9 +18,11 @@ import (
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/backup/bucket/s3test"
 	"github.com/drover-kv/drover/internal/backup/job"
+	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 	"github.com/drover-kv/drover/internal/testing/release"
@@ -153,8 +155,7 @@ func TestARestoreOfAPrefixResumes(t *testing.T) {
 
 	interrupt("undo/")
 	maps.Copy(want, saved.moved("", "undo/"))
-	c.run("put", "undo/3/00007", "a client's")
-	want["undo/3/00007"] = "a client's"
+	c.port(c.Node(0)).isFenced("set", "undo/3/00007", "a client's")
 	c.refuses(`--into "undo/" from the backup`, "restore", "--from", s3URL, "--prefix", "g", "--into", "other/")
 	c.run("backup", "--to", s3URL+"-meanwhile")
 	eventually(t, func() error {
@@ -164,20 +165,21 @@ func TestARestoreOfAPrefixResumes(t *testing.T) {
 		return nil
 	})
 	check(t, c.Node(0).Restart(testContext(t)))
-	if r := c.restorePrefix("--prefix", "g", "--into", "undo/"); !r.Resumed || r.Kept == 0 {
+	if r := c.restorePrefix("--prefix", "g", "--into", "undo/"); !r.Resumed || r.Keys+r.Kept != int64(len(saved)) {
 		t.Errorf("it says %+v", r)
 	}
 	c.contents().mustEqual(t, want)
 
 	interrupt("other/")
 	c.run("restore", "--dismiss")
+	c.run("put", "other/3/00007", "a client's")
 	if r := c.restorePrefix("--prefix", "g1/", "--into", "third/"); r.Resumed || r.Keys+r.Kept != 100 {
 		t.Errorf("after a dismissal it says %+v", r)
 	}
 	c.sound()
 }
 
-// The manual goes back to a backup by DELRANGE and a restore. Both steps are repeated after an interruption.
+// The manual goes back to a backup by DELRANGE and a restore. Both steps are repeated after an interruption; the first in vain.
 func TestARestoreOfAPrefixIsWholeIfItsTargetWasClearedAgain(t *testing.T) {
 	needsCores(t, 2)
 	server := s3test.Start(t)
@@ -194,8 +196,7 @@ func TestARestoreOfAPrefixIsWholeIfItsTargetWasClearedAgain(t *testing.T) {
 		restore.await(t, held)
 		restore.kill()
 		release()
-		db.says("saved", "get", "q/1")
-		db.says("", "delrange", "q/", clearedUpTo)
+		db.isFenced("delrange", "q/", clearedUpTo)
 		if r := c.restorePrefix("--prefix", "q/"); !r.Resumed || r.Keys+r.Kept != 3 {
 			t.Errorf("it says %+v", r)
 		}
@@ -265,20 +266,113 @@ func TestAnInterruptedRestoreWithAddRevivesNoKey(t *testing.T) {
 
 func TestARestoreOfAPrefixShowsNoPartOfATransaction(t *testing.T) {
 	needsCores(t, 2)
-	if knownbug.Expect(t, "prefix-restore-shows-parts", "a client sees half") {
-		return
-	}
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
 	db := c.port(c.Node(0))
 	c.lists().set("s/list", elements("old"))
 	db.says("1", "eval", "redis.call('lset', 's/list', 0, 'new') redis.call('set', 's/text', 'new') return 1", 0)
 	c.run("backup", "--to", s3URL)
-	held, _ := holdLoads(t, server, 1)
-	c.inBackground("restore", "--from", s3URL, "--prefix", "s/", "--into", "undo/").await(t, held)
-	if db.Exists(testContext(t), "undo/list", "undo/text").Val() == 1 {
-		t.Error("a client sees half of what one script wrote")
+	held, release := holdLoads(t, server, 1)
+	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "s/", "--into", "undo/")
+	restore.await(t, held)
+	db.isFenced("exists", "undo/list", "undo/text")
+	for _, beside := range []string{"undo", "undo0"} {
+		db.says("OK", "set", beside, "v")
+		db.says("v", "get", beside)
 	}
+	db.says("5", "dbsize")
+	release()
+	restore.succeeds(t)
+	db.says("2", "exists", "undo/list", "undo/text")
+	db.says("OK", "set", "undo/text", "newer")
+}
+
+// Clients may have come to some ranges, so it loads nothing again.
+func TestARestoreOfAPrefixThatIsInterruptedAsItOpensRevivesNoKey(t *testing.T) {
+	needsCores(t, 2)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	db := c.port(c.Node(0))
+	c.store(dataset{"s/1": "saved", "s/2": "saved"})
+	c.run("backup", "--to", s3URL)
+	c.restorePrefix("--prefix", "s/", "--into", "first/")
+	held, release := holdLoads(t, server, 0)
+	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "s/", "--into", "undo/")
+	restore.await(t, held)
+	restore.kill()
+	release()
+
+	// The test takes the command's next steps.
+	var record worker.Restore
+	entry := wire.Request{Op: wire.Get, Range: ranges.SystemRange, Key: []byte(api.PrefixRestoreKey)}
+	check(t, json.Unmarshal(c.asRestore(entry).Value, &record))
+	for _, key := range []string{"undo/1", "undo/2"} {
+		c.asRestore(wire.Request{Op: wire.Put, Key: []byte(key), Value: []byte("saved")})
+	}
+	record.Complete, record.Gate = true, record.Gate.Opened(0)
+	entry.Op = wire.Put
+	entry.Value, _ = json.Marshal(record)
+	_, err := c.router().Do(testContext(t), entry)
+	check(t, err)
+	c.run("split", "undo/2")
+	c.asRestore(wire.Request{Op: wire.SetGate, Key: []byte("undo/1"), Delta: int64(record.Gate)})
+
+	db.says("1", "del", "undo/1")
+	if r := c.restorePrefix("--prefix", "s/", "--into", "undo/"); !r.Resumed || r.Keys != 0 {
+		t.Errorf("it says %+v", r)
+	}
+	db.says("0", "exists", "undo/1")
+	db.says("saved", "get", "undo/2")
+}
+
+// isFenced checks that a command is not carried out, and that its client is told why. A slow node may give another reason.
+func (p port) isFenced(args ...any) {
+	p.t.Helper()
+	eventually(p.t, func() error {
+		reply, err := p.Do(testContext(p.t), args...).Result()
+		if err == nil {
+			p.t.Fatalf("%q is served during the restore, and gives %v", args, reply)
+		} else if redis.HasErrorPrefix(err, "TRYAGAIN") && strings.Contains(err.Error(), "prefix is being restored") {
+			return nil
+		}
+		return err
+	})
+}
+
+// The node is killed in the middle of a part, which one closed range holds up, and a client deletes what it has written.
+func TestAPartThatIsLoadedTwiceRevivesNoKey(t *testing.T) {
+	needsCores(t, 2)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	want, db := dataset{}, c.port(c.Node(0))
+	for i := range 1500 {
+		want[fmt.Sprintf("s/%04d", i)] = "saved"
+	}
+	c.store(want)
+	c.run("backup", "--to", s3URL)
+	db.says("1499", "delrange", "s/0001", "s0")
+	c.run("split", "s/1200", "s/1201")
+	held, release := holdLoads(t, server, 0)
+	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "s/", "--add")
+	restore.await(t, held)
+	c.asRestore(wire.Request{Op: wire.SetGate, Key: []byte("s/1200"), Delta: 1})
+	release()
+	for _, key := range []string{"s/0001", "s/0600"} {
+		eventually(t, func() error { return db.Get(testContext(t), key).Err() })
+		db.says("1", "del", key)
+		delete(want, key)
+	}
+	c.Node(0).Kill()
+	c.startNodes(c.Node(0))
+	c.asRestore(wire.Request{Op: wire.SetGate, Key: []byte("s/1200"), Delta: 2})
+	restore.succeeds(t)
+	c.contents().mustEqual(t, want)
+	eventually(t, func() error {
+		if n := c.storedPages("s/"); n > 0 {
+			return fmt.Errorf("%d receipts are left", n)
+		}
+		return nil
+	})
 }
 
 // A node is paused in the middle of a part. Others finish the restore, and a client deletes every key.
@@ -427,16 +521,12 @@ func restoreBesideCollections(t *testing.T, killed bool) {
 	l.do("assert(redis.call('ttl', KEYS[1]) > 0)", "q/deleted")
 
 	copies := map[string][]string{"undo/changed": old, "undo/deleted": old, "undo/replaced": old, "undo/taken": old, "undo/small": old[:1]}
-	if killed { // Without --add it resumes, beside collections that clients have made and changed since.
+	if killed { // Without --add it resumes, beside the pages of the killed run.
 		held, release := holdLoads(t, server, 1)
 		restore := c.inBackground("restore", "--from", s3URL, "--prefix", "q/", "--into", "undo/")
 		restore.await(t, held)
 		restore.kill()
 		release()
-		l.has("undo/deleted", nil)
-		copies["undo/taken"], copies["undo/small"] = elements("a client's"), []string{"new"}
-		l.set("undo/taken", copies["undo/taken"])
-		l.do("redis.call('lset', KEYS[1], 0, 'new')", "undo/small")
 	}
 	if r := c.restorePrefix("--prefix", "q/", "--into", "undo/"); r.Resumed != killed || r.Keys+r.Kept != 5 {
 		t.Errorf("of 5 collections it says %+v", r)
