@@ -28,10 +28,28 @@ A `WATCH` that was open makes the next `EXEC` null. No library is named, and a c
 **Cost.** A resend whose first copy is in doubt now ends in an error, where most used to succeed by luck. For a second after a client has given up, another new connection of its host that begins with the very same command can get `UNKNOWN` for nothing.
 Each batch hashes its first command.
 
-**Why another node cannot tell.** The resend arrives within a millisecond of the close. So nodes would have to announce every late batch to all others beforehand, just when the cluster is in trouble, or ask all at every new connection. Neither was built.
+**Why another node cannot tell.** Take two histories in which node A has applied an `INCR` and then stands still. In one its reply has left, and the client sends its next, equal `INCR` to node B. In the other it has not, and the client resends.
+B gets the same bytes, and all logs are the same. Only A knows which it is, and it answers nobody. So B must apply twice in one history, or refuse sound writes whenever any node is silent. No fix is possible for that.
+
+Where A is sound, and only the leader stands still, A could tell. But the resend arrives within a millisecond of the close. So nodes would have to announce every late batch to all others beforehand, just when the cluster is in trouble:
+with 100 nodes and one announcement in 0.1 s, that is 99,000 messages a second. Or they ask all others at each new connection, which is each request for PHP. Neither was built.
 
 **Tests.** `TestAWriteThatIsSentAgainAfterATimeoutDoesNotApplyTwice` and `TestATransactionThatGoesOnAfterATimeoutKeepsItsWatch` failed before. `TestAWriteThatIsSentAgainToAnotherNodeDoesNotApplyTwice` shows what is open.
 
-**An independent test found a second open case.** Only a new connection, or a pipeline, is compared with the late batches. A resend on a connection that a pool has used before counted twice in 2 rounds of 3, on the same node, with bare sockets.
-To compare every command would also refuse the program's own next, equal one for a second. That was not tried.
-That test also showed that the threads of the script behind the table above shared one connection, so its counts are too low. Its own copy found [a resend that slipped through](resend-slips-through-a-pause.md).
+## On a pooled connection
+An independent test found that only a new connection, or a pipeline, was compared with the late batches. A resend on a connection that a pool had used before counted twice in 2 rounds of 3, on the same node, with bare sockets. That is fixed.
+
+| Way | Result |
+|---|---|
+| Refuse every equal write for a second | Built first. It also refused a program that had read the key after its `UNKNOWN` and rightly wrote again, and every other caller of a shared counter |
+| Spare a connection that has been refused once | Not built. A pool hands that very connection to the next resend |
+| **Refuse one equal write for each first copy** | Chosen. With 3 resends among 20 other equal writes, 23 apply and 3 end as unknown |
+
+The one that is refused may be another caller's. The first copy then stands for its write, so no more apply than programs have made, and a popped job that is lost shows as an `UNKNOWN`. Only the number that each of the two gets back can be the other's.
+A pool hands on no `WATCH`, so none is inherited there.
+
+**Cost.** A lone write looks whether any batch is late, which is one load. If equal ones are, it asks each of their sockets whether it has closed.
+
+**Tests.** `TestAWriteThatIsSentAgainOnAPooledConnectionDoesNotApplyTwice` and `TestAPoolAppliesNoMoreWritesThanItsCallersHaveMade` failed before.
+
+That independent test also showed that the threads of the script behind the table above shared one connection, so its counts are too low. Its own copy found [a resend that slipped through](resend-slips-through-a-pause.md).

@@ -15,6 +15,9 @@ import (
 // or have had a WATCH. So a node remembers how each late batch began. If its client closes before the last reply, a new connection or a pipeline of the same
 // party that begins alike is taken for the second copy. That is only a guess, so it gets only what is true of any command that is not carried out:
 // UNKNOWN, or a null EXEC. See journal/bugs/a-resend-after-a-timeout.md.
+//
+// A pool may resend a write on any connection, where equal writes are the rule. There only one is refused for each first copy.
+// If that is another caller's, the first copy has its effect, and no more writes apply than programs have made.
 
 const (
 	// resendTime is how long after the end of a connection its batch may come again.
@@ -38,6 +41,7 @@ type sending struct {
 	began   clock.Time // Zero until it has its opening, and from its end on.
 	watched bool       // A WATCH was open before it.
 	applied bool       // Some write of it may have.
+	matched bool       // A second copy has been refused for that.
 	late    bool       // It is among the server's lateBatches.
 }
 
@@ -139,8 +143,8 @@ func (c *conn) checkResend(cmd *command, args [][]byte, followed bool) *command 
 		return cmd
 	}
 	this := sending{opening: opening{p.party(), o.hash.Sum64()}, began: p.now, watched: o.watched}
-	if !o.used || followed {
-		this.applied, this.watched = p.askEarlierCopies(this.opening)
+	if anew := !o.used || followed; anew || cmd.op.Writes() {
+		this.applied, this.watched = p.askEarlierCopies(this.opening, anew)
 		cmd = c.takeResend(cmd, this)
 		this.watched = this.watched || o.watched
 	}
@@ -153,8 +157,8 @@ func (c *conn) checkResend(cmd *command, args [][]byte, followed bool) *command 
 	return cmd
 }
 
-// askEarlierCopies returns what holds of any that was given up.
-func (p *pipeline) askEarlierCopies(o opening) (applied, watched bool) {
+// askEarlierCopies returns what holds of any that was given up. Unless the asker is a new connection or a pipeline, that is only of one that it has matched.
+func (p *pipeline) askEarlierCopies(o opening, anew bool) (applied, watched bool) {
 	others := p.server.late.find(o)
 	if len(others) == 0 {
 		return false, false
@@ -162,16 +166,22 @@ func (p *pipeline) askEarlierCopies(o opening) (applied, watched bool) {
 	defer p.readerWaitedSince(p.now)
 	p.pause()
 	defer p.resume()
+	matched := false
 	for _, other := range others {
-		sent := other.givenUp(o)
+		sent := other.givenUp(o, !matched)
+		matched = matched || sent.applied && !sent.matched
 		applied, watched = applied || sent.applied, watched || sent.watched
+	}
+	if !anew {
+		return matched, false
 	}
 	return applied, watched
 }
 
 // givenUp returns the connection's batch if its client has left that, and it has this opening. It ends the batch, and
-// waits for a write that is under way, since UNKNOWN says that a read now tells for good. It is for another connection's reader.
-func (p *pipeline) givenUp(o opening) sending {
+// waits for a write that is under way, since UNKNOWN says that a read now tells for good. It is for another connection's reader,
+// which may then match the batch.
+func (p *pipeline) givenUp(o opening, match bool) sending {
 	p.mu.Lock()
 	left := p.sent.late && p.sent.opening == o && p.closing()
 	p.mu.Unlock()
@@ -184,7 +194,9 @@ func (p *pipeline) givenUp(o opening) sending {
 	for p.current != nil && p.current.op.Writes() {
 		p.room.Wait()
 	}
-	return p.sent
+	found := p.sent
+	p.sent.matched = found.matched || match && found.applied
+	return found
 }
 
 // takeResend takes the first command of what may be a second copy.

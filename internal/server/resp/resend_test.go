@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -111,6 +112,67 @@ func TestOnlyABatchThatWasGivenUpMakesAnotherSuspect(t *testing.T) {
 		s.timeOut(s.dial(), nil, "INCR n\n").expect("-UNKNOWN")
 		other.script("INCR n => 5")
 		s.dial().script("INCR m => 1")
+	})
+}
+
+func TestAWriteThatIsSentAgainOnAPooledConnectionDoesNotApplyTwice(t *testing.T) {
+	for _, write := range []string{"INCR n", `EVAL "return redis.call('INCR', 'n')" 1 n`} {
+		bubble.Test(t, func(t *testing.T) {
+			s := openStalling(t)
+			first, pooled := s.dial(), s.dial()
+			pooled.script("GET n => nil")
+			s.next.Store(new(error))
+			first.send(write)
+			time.Sleep(rubyTimeout)
+			first.Close()
+			pooled.script(write + " => -UNKNOWN")
+			pooled.script("GET n => '1'")
+			pooled.script(write + " => 2")
+		})
+	}
+}
+
+// Other callers of the pool make the same write, and some come before the resends.
+func TestAPoolAppliesNoMoreWritesThanItsCallersHaveMade(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const resends, others = 3, 20
+		s := openStalling(t)
+		pooled := s.dial()
+		pooled.script("GET n => nil")
+		var firsts []*client
+		for i := range resends {
+			firsts = append(firsts, s.dial())
+			s.next.Store(new(error))
+			firsts[i].send("INCR n")
+			time.Sleep(moment)
+		}
+		time.Sleep(rubyTimeout - resends*moment)
+		for _, c := range firsts {
+			c.Close()
+		}
+		unknown := 0
+		for range resends + others {
+			pooled.send("INCR n")
+			if pooled.reply() == "-UNKNOWN" {
+				unknown++
+			}
+		}
+		pooled.script(fmt.Sprintf("GET n => '%d'", resends+others))
+		if unknown != resends {
+			t.Errorf("%d writes ended as unknown", unknown)
+		}
+	})
+}
+
+func TestAPooledConnectionInheritsNoWatch(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := openStalling(t)
+		first, pooled := s.dial(), s.dial()
+		pooled.script("GET n => nil")
+		first.script("WATCH n => OK")
+		s.timeOut(first, router.ErrNotApplied, "INCR n\n").expect("1")
+		pooled.script("INCR n => 2")
+		pooled.script("MULTI => OK\nINCR n => QUEUED\nexec => [3]")
 	})
 }
 
