@@ -238,7 +238,6 @@ Written by `go run ./tools/journal`.
 - [A library that times out in a failover applies a write twice, or loses its `WATCH`](bugs/a-resend-after-a-timeout.md)
 - [A tray that is cut short is salvaged again and again](bugs/a-short-tray-is-salvaged-for-ever.md)
 - [A growth from 600 to 1,000 nodes collapses](bugs/a-thousand-nodes-collapse.md)
-- [With one node down, one wrong date of three wins the median](bugs/absent-peer-shares-lost-time.md)
 - [A bad block costs the replica next to it, at some long bounds](bugs/bad-block-costs-a-neighbour-at-a-long-bound.md)
 - [Damage that a read meets restarts the whole node](bugs/damage-restarts-nodes-together.md)
 - [A flood can fail a client that has logged in](bugs/flood-fails-a-logged-in-client.md)
@@ -248,7 +247,6 @@ Written by `go run ./tools/journal`.
 - [Its own garbage gets a small collection cut among its pages](bugs/garbage-cuts-a-small-collection.md)
 - [Garbage outruns its collector, which also never rests](bugs/garbage-outruns-its-collector.md)
 - [A full disk gets no room from its log until a recovery has ended](bugs/history-keeps-a-full-disks-log.md)
-- [Keys are late by an outage if one voter lags and another stays away](bugs/lagging-voter-cannot-time-an-outage.md)
 - [Deleting large values that lie among small keys frees nothing](bugs/large-deletes-among-small-keys-free-nothing.md)
 - [Large reads hold up the other clients of a Redis port](bugs/large-reads-hold-up-a-redis-port.md)
 - [An MSET or DEL with 16 MiB of keys can fail, where 0.2.0 took it](bugs/largest-commands-run-out-of-time.md)
@@ -260,11 +258,9 @@ Written by `go run ./tools/journal`.
 - [A range's only replica waits for ever if it is damaged between a merge and its end](bugs/lone-frozen-replica-waits-for-ever.md)
 - [Transactions that write, and return megabytes, end as `UNKNOWN` in a crowd](bugs/long-replies-end-transactions-unknown.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bugs/majority-waits-for-a-snapshot.md)
-- [A missing subcommand or function still lets the rest of a transaction commit](bugs/missing-parts-tear-a-transaction.md)
 - [A nearly full voter refuses the only copy, which takes it for a learner](bugs/only-copy-takes-a-voter-for-a-learner.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bugs/overload-ends-redis-writes-unknown.md)
 - [phpredis returns `false` for a failed command that answers with an array](bugs/phpredis-returns-false-for-a-failed-array.md)
-- [A restore of a prefix shows parts of transactions](bugs/prefix-restore-shows-parts.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [`recover` leaves out the surviving log of a range that was never sealed](bugs/recover-omits-an-unsealed-part.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
@@ -299,6 +295,7 @@ Written by `go run ./tools/journal`.
 - [A script that writes to a range without a majority stops all commands on its first key](bugs/a-write-to-a-lost-range-holds-a-queue.md)
 - [A client that left amid a `MULTI` kept its share of the node's memory for good](bugs/abandoned-multi-keeps-its-memory.md)
 - [A client that used each session once could take a node past its memory](bugs/abandoned-sessions-exhaust-memory.md)
+- [With one node down, one wrong date of three won the median](bugs/absent-peer-shares-lost-time.md)
 - [An absurd age is read as a stamp](bugs/absurd-age-is-read-as-a-stamp.md)
 - [A slow leader made way each second, just before it would have turned to its full follower](bugs/accused-leader-spares-a-needed-follower.md)
 - [A key that a read had found expired came back](bugs/an-expired-key-comes-back.md)
@@ -541,6 +538,7 @@ Written by `go run ./tools/journal`.
 - [A key lost time if its next leader had lagged, or had crashed just after an election](bugs/keys-lose-time-that-was-measured.md)
 - [Keys that `recover` left unavailable were shown nowhere](bugs/keys-without-a-range-are-not-shown.md)
 - [Kubernetes refused the manifest of 0.5.0 over that of 0.4.0](bugs/kubernetes-refuses-the-manifest.md)
+- [Keys were late by an outage if one voter lagged and another stayed away](bugs/lagging-voter-cannot-time-an-outage.md)
 - [A password that lapsed amid a pipeline made redis-py send all of it again](bugs/lapsed-password-makes-redis-py-resend.md)
 - [After a password's lapse, a connection with only large commands stayed refused](bugs/large-commands-stay-refused-after-a-lapse.md)
 - [A large `Commit` to nodes of 0.2.0 ended as `ErrUnknown`](bugs/large-commit-to-old-nodes-is-unknown.md)
@@ -605,6 +603,7 @@ Written by `go run ./tools/journal`.
 - [On slow links, merges kept ranges frozen for over a minute](bugs/merges-freeze-ranges-on-slow-links.md)
 - [A voter that missed a split deleted the only copy of the other part](bugs/missed-split-deletes-the-other-part.md)
 - [An ignored leader won again, since its only rival had missed a term](bugs/missed-term-costs-a-second-backoff.md)
+- [A missing subcommand or function let the rest of a transaction commit](bugs/missing-parts-tear-a-transaction.md)
 - [`status` showed a missing voter of a range that had merged](bugs/missing-voter-outlasts-its-range.md)
 - [A move never ended if its target stayed a megabyte behind](bugs/move-never-catches-up.md)
 - [`drover move` said "Moved" for another command's move](bugs/move-takes-another-for-its-own.md)
@@ -694,6 +693,7 @@ Written by `go run ./tools/journal`.
 - [A restore split ranges within small collections](bugs/prefix-restore-cuts-collections.md)
 - [After a recovery, a restore of a prefix exited with 0 and left torn collections](bugs/prefix-restore-keeps-torn-collections.md)
 - [A restore of a prefix brought back keys that were deleted while it ran](bugs/prefix-restore-revives-keys.md)
+- [A restore of a prefix showed parts of transactions, and brought deleted keys back](bugs/prefix-restore-shows-parts.md)
 - [After one late vote, all of a range's transactions failed for as long as clients sent them](bugs/probes-keep-transactions-failing.md)
 - [Transactions that rename long values take a small node past its memory](bugs/programs-read-before-they-pay.md)
 - [Programs starve each other, and job queues stop with no fault](bugs/programs-starve-and-queues-stop.md)
