@@ -21,11 +21,15 @@ const (
 // A link is a place's offset in the ring, in grains, plus one. Zero is no place.
 type link uint32
 
-// reusable has the first place of a circular list for each use but taken, and for each size of room.
+// A list has places in the order in which they were offered. Its first has no valid link to an earlier one, nor its last
+// to a later one. So taking the first touches no other, each of which would be a miss in the processor's cache.
+type list struct{ first, last link }
+
+// reusable has a list for each use but taken, and for each size of room.
 //
 // Invariant: a place is in the list that its header names, if the tail has yet to pass it, and otherwise in none.
 // No slot refers to a hole. The tests' checkInvariant checks both.
-type reusable [spare][MaxRowBytes/grain + 1]link
+type reusable [spare][MaxRowBytes/grain + 1]list
 
 // slack is how much more room than its size a row may take.
 func slack(size int) int { return size/16 + 2*grain }
@@ -37,28 +41,26 @@ func (s *stripe) linked(to link) []byte { return s.ring[int(to-1)*grain:] }
 func linkIn(row []byte, at int) link      { return link(binary.LittleEndian.Uint32(row[at:])) }
 func setLink(row []byte, at int, to link) { binary.LittleEndian.PutUint32(row[at:], uint32(to)) }
 
-func (s *stripe) listOf(row []byte) *link { return &s.reusable[row[useAt]-1][field(row, roomAt)/grain] }
+func (s *stripe) listOf(row []byte) *list { return &s.reusable[row[useAt]-1][field(row, roomAt)/grain] }
+
+// linkTo takes any slice of the ring that has kept its capacity.
+func (s *stripe) linkTo(row []byte) link { return link((cap(s.ring)-cap(row))/grain + 1) }
 
 // offer makes the place at a position the last of a list, unless it is about to be overwritten.
-func (s *stripe) offer(at uint64, why use) {
-	self := link(at%s.lap.Load()/grain + 1)
-	row := s.linked(self)
+func (s *stripe) offer(at uint64, row []byte, why use) {
 	if at < s.tail || use(row[useAt]) == why {
 		return
 	}
 	s.withdraw(row)
 	row[useAt] = byte(why)
-	list := s.listOf(row)
-	if *list == 0 {
-		*list = self
-		setLink(row, earlierAt, self)
+	list, self := s.listOf(row), s.linkTo(row)
+	if list.first == 0 {
+		list.first = self
+	} else {
+		setLink(s.linked(list.last), laterAt, self)
 	}
-	first := s.linked(*list)
-	last := linkIn(first, earlierAt)
-	setLink(row, earlierAt, last)
-	setLink(s.linked(last), laterAt, self)
-	setLink(row, laterAt, *list)
-	setLink(first, earlierAt, self)
+	setLink(row, earlierAt, list.last)
+	list.last = self
 }
 
 // withdraw takes a place out of its list, if it is in one.
@@ -66,14 +68,17 @@ func (s *stripe) withdraw(row []byte) {
 	if use(row[useAt]) == taken {
 		return
 	}
-	list, earlier, later := s.listOf(row), linkIn(row, earlierAt), linkIn(row, laterAt)
-	self := linkIn(s.linked(earlier), laterAt)
-	setLink(s.linked(earlier), laterAt, later)
-	setLink(s.linked(later), earlierAt, earlier)
-	if later == self {
-		*list = 0
-	} else if *list == self {
-		*list = later
+	earlier, later := linkIn(row, earlierAt), linkIn(row, laterAt)
+	switch list, self := s.listOf(row), s.linkTo(row); {
+	case self == list.first && self == list.last:
+		list.first, list.last = 0, 0
+	case self == list.first:
+		list.first = later
+	case self == list.last:
+		list.last = earlier
+	default:
+		setLink(s.linked(earlier), laterAt, later)
+		setLink(s.linked(later), earlierAt, earlier)
 	}
 	row[useAt] = byte(taken)
 }
@@ -81,14 +86,15 @@ func (s *stripe) withdraw(row []byte) {
 // vacate forgets p's row, and offers its place.
 func (p *place) vacate() {
 	p.row[lapsAt] = 0
-	p.offer(p.slot.position(), hole)
+	p.offer(p.slot.position(), p.row, hole)
 	*p.slot = 0
 }
 
 // reuse returns the position and the bytes of a place that suits a row, or else nil. It forgets the row that was there.
 func (s *stripe) reuse(why use, size int) (at uint64, room []byte) {
 	lists := s.reusable[why-1][:]
-	for _, first := range lists[inGrains(size):min((size+slack(size))/grain, len(lists))] {
+	for _, list := range lists[inGrains(size):min((size+slack(size))/grain, len(lists))] {
+		first := list.first
 		if first == 0 {
 			continue
 		}

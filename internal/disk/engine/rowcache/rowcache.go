@@ -233,7 +233,7 @@ func (c *Cache) Spare(key Key) {
 	defer p.mu.Unlock()
 	if p.slot != nil {
 		p.row[lapsAt] = 0
-		p.offer(p.slot.position(), spare)
+		p.offer(p.slot.position(), p.row, spare)
 	}
 }
 
@@ -326,7 +326,7 @@ func (c *Cache) append(p place, key Key, row Row, laps byte) {
 	setRow(b, len(key.Bytes), row, laps)
 	b[useAt] = byte(taken)
 	if laps == 0 {
-		p.offer(at, spare)
+		p.offer(at, b, spare)
 	}
 }
 

@@ -93,14 +93,13 @@ func checkLists(t *testing.T, s *stripe) {
 		at += uint64(field(row, roomAt))
 	}
 	for why := range s.reusable {
-		for grains, first := range s.reusable[why][:] {
-			for at, more := first, first != 0; more; more = at != first {
+		for grains, list := range s.reusable[why][:] {
+			for at, earlier := list.first, link(0); earlier != list.last; at, earlier = linkIn(s.linked(at), laterAt), at {
 				row := s.linked(at)
-				if !offered[at] || s.listOf(row) != &s.reusable[why][grains] || row[lapsAt] != 0 || linkIn(s.linked(linkIn(row, laterAt)), earlierAt) != at {
+				if !offered[at] || s.listOf(row) != &s.reusable[why][grains] || row[lapsAt] != 0 || earlier != 0 && linkIn(row, earlierAt) != earlier {
 					t.Fatalf("place %d does not belong in its list", at)
 				}
 				delete(offered, at)
-				at = linkIn(row, laterAt)
 			}
 		}
 	}
