@@ -139,7 +139,7 @@ func (db *DB) OldTables() (n int) {
 // WarmNow warms span without a rest, even if the cache is far too small for the store.
 func (db *DB) WarmNow(space Space, span ranges.Span, rows bool) {
 	for more := true; more; {
-		span.Start, more = db.warmStart(space, span, rows)
+		span.Start, _, more = db.warmStart(space, span, rows)
 	}
 }
 
@@ -157,6 +157,9 @@ func (db *DB) HoldCommitter() (release func()) {
 	<-held
 	return func() { close(released) }
 }
+
+// Seal ends the open layer, and does not wait for its commit.
+func (db *DB) Seal() { db.queue.then(func() {}) }
 
 // Layers returns how many the overlay has.
 func (db *DB) Layers() int { return len(*db.queue.overlay.Load()) }
@@ -193,4 +196,18 @@ func (db *DB) CompactSpan(space Space, span ranges.Span, cuts []string, copies b
 	}
 	lower, upper := dataBounds(space, span)
 	return db.pebble.Compact(context.Background(), lower, upper, false)
+}
+
+// HideValueFiles makes every place say nothing, as if its file had gone.
+func (db *DB) HideValueFiles() {
+	v := &db.values
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.maxFiles = 0
+	for name, id := range v.ids {
+		if f := v.files[id]; f != nil {
+			delete(v.files, id)
+			v.files[^id], v.ids[name] = f, ^id
+		}
+	}
 }

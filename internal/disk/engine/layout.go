@@ -68,6 +68,14 @@ func (p pair) length() int {
 // atHand reports whether the value needs no further read.
 func (p pair) atHand() bool { return p.it == nil || p.it.LazyValue().Fetcher == nil }
 
+// fetch returns the value in the layout's own way.
+func (p pair) fetch() ([]byte, error) {
+	if p.it == nil {
+		return p.value, nil
+	}
+	return p.it.ValueAndErr()
+}
+
 func (p pair) place() keyindex.Place {
 	if p.it == nil {
 		return 0

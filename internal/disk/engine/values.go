@@ -67,17 +67,31 @@ func (r valueReader) appendFrom(at keyindex.Place, buf []byte) (_ []byte, fetche
 	if at == 0 || r.db.opts.RowCacheBytes == 0 {
 		return buf, false
 	}
-	length, row, block := int(at%(1<<lengthBits)), at>>lengthBits%(1<<rowBits), at>>(lengthBits+rowBits)%(1<<blockBits)
-	value := blocks.Value{Handle: blob.HandleSuffix{BlockID: blob.BlockID(block), ValueID: blob.BlockValueID(row)}, Start: len(buf), End: len(buf) + length}
-	f, longer := r.db.valueFileOf(at>>(64-fileBits)), slices.Grow(buf, length)[:value.End]
-	if f == nil || r.db.values.rewrites.Load() != r.rewrites || !f.fetch(value, longer) {
+	value := valueAt(at, len(buf))
+	longer := slices.Grow(buf, lengthOf(at))[:value.End]
+	if !r.fetch(fileOf(at), []blocks.Value{value}, longer) {
 		return buf, false
 	}
 	return longer, true
 }
 
+// fetch copies values, which must ascend in one file, if it can.
+func (r valueReader) fetch(file uint64, values []blocks.Value, into []byte) (ok bool) {
+	f := r.db.valueFileOf(file)
+	return f != nil && r.db.values.rewrites.Load() == r.rewrites && f.fetch(values, into)
+}
+
 // A keyindex.Place has these fields, from its highest bits down.
 const fileBits, blockBits, rowBits, lengthBits = 28, 18, 4, 14
+
+func fileOf(at keyindex.Place) uint64 { return at >> (64 - fileBits) }
+func lengthOf(at keyindex.Place) int  { return int(at % (1 << lengthBits)) }
+
+// valueAt asks for the value at a place to be copied to start.
+func valueAt(at keyindex.Place, start int) blocks.Value {
+	row, block := at>>lengthBits%(1<<rowBits), at>>(lengthBits+rowBits)%(1<<blockBits)
+	return blocks.Value{Handle: blob.HandleSuffix{BlockID: blob.BlockID(block), ValueID: blob.BlockValueID(row)}, Start: start, End: start + lengthOf(at)}
+}
 
 // placeOf returns zero unless the value at which it stands is in a file of values, and its fields fit.
 // A longer value stays with Pebble, whose cache alone can hold it.
@@ -94,14 +108,17 @@ func placeOf(it *pebble.Iterator) keyindex.Place {
 	return ((file<<blockBits|block)<<rowBits|row)<<lengthBits | length
 }
 
-func (f *openValueFile) fetch(value blocks.Value, into []byte) (ok bool) {
+func (f *openValueFile) fetch(values []blocks.Value, into []byte) (ok bool) {
 	f.reading.RLock()
 	defer f.reading.RUnlock()
 	if f.file == nil {
 		return false
 	}
 	reader := extentFiles.Get().(*blocks.File).Reset(f.file, f.size)
-	_, err := reader.Fetch(f.index, []blocks.Value{value}, into)
+	var err error
+	for n := 0; len(values) > 0 && err == nil; values = values[n:] {
+		n, err = reader.Fetch(f.index, values, into)
+	}
 	extentFiles.Put(reader.Reset(nil, 0))
 	return err == nil
 }

@@ -25,6 +25,9 @@ const (
 	warmRestFactor   = 3
 	leastFilledPages = 400
 	leastListedPages = 4000
+
+	// loadedPages bounds the pages that a rowLoader is shown, if it lacks few of their rows.
+	loadedPages = 32
 )
 
 // A warmer has the spans that wait for warmSpans. All are listed before any gets its rows. That takes
@@ -94,9 +97,9 @@ func (db *DB) warmSpans() {
 		case w := <-q.toList:
 			db.listSpan(w)
 		case w := <-q.toFill:
-			db.paced(w, leastFilledPages, func(rest ranges.Span) (string, bool) {
+			db.paced(w, leastFilledPages, func(rest ranges.Span) (string, int, bool) {
 				if !q.wants(w) || !db.mayWarm() {
-					return "", false
+					return "", 0, false
 				}
 				return db.warmStart(w.space, rest, true)
 			}, db.listWaiting)
@@ -114,29 +117,32 @@ func (db *DB) listWaiting() {
 }
 
 func (db *DB) listSpan(w *warming) {
-	db.paced(w, leastListedPages, func(rest ranges.Span) (string, bool) {
+	q := &db.warmer
+	db.paced(w, leastListedPages, func(rest ranges.Span) (string, int, bool) {
 		if w.done == nil {
-			return db.coolStart(w.space, rest)
-		} else if !db.warmer.wants(w) || db.keys.Full() && !db.mayWarm() || db.shelves != nil { // There, keys cost as much as rows.
-			return "", false
+			next, more := db.coolStart(w.space, rest)
+			return next, 1, more
+		} else if !q.wants(w) || db.keys.Full() && !db.mayWarm() || db.shelves != nil { // There, keys cost as much as rows.
+			return "", 0, false
 		}
 		return db.warmStart(w.space, rest, false)
 	}, func() {})
 	if w.done != nil {
-		db.warmer.offer(w, db.warmer.toFill)
+		q.offer(w, q.toFill)
 	}
 }
 
 // paced has step work through w's span, with rests. It calls between after each of those.
-func (db *DB) paced(w *warming, leastStepsPerS int, step func(rest ranges.Span) (next string, more bool), between func()) {
+func (db *DB) paced(w *warming, leastPagesPerS int, step func(rest ranges.Span) (next string, pages int, more bool), between func()) {
 	began, rest := time.Now(), ranges.Span{Start: w.start, End: w.end}
-	for more, steps := true, 1; more; steps++ {
-		rest.Start, more = step(rest)
-		cores.Share()
+	for more, pages := true, 0; more; {
+		var stepped int
+		rest.Start, stepped, more = step(rest)
+		pages += stepped
 		if worked := time.Since(began); !more || worked > time.Millisecond {
-			db.sleep(min(warmRestFactor*worked, time.Duration(steps)*time.Second/time.Duration(leastStepsPerS)-worked))
+			db.sleep(min(warmRestFactor*worked, time.Duration(pages)*time.Second/time.Duration(leastPagesPerS)-worked))
 			between()
-			began, steps = time.Now(), 0
+			began, pages = time.Now(), 0
 		}
 	}
 }
@@ -146,10 +152,11 @@ func (db *DB) coolStart(space Space, span ranges.Span) (next string, more bool) 
 	page, first := db.firstPage(space, span)
 	if page != nil && db.enter() == nil {
 		defer db.leave()
-		db.eachListed(page, first, func(key rowcache.Key, _ keyindex.Place) bool { db.rows.Spare(key); return true })
+		db.eachListed(page, first, func(key rowcache.Key) bool { db.rows.Spare(key); return true })
 		if db.keys.Full() {
 			db.keys.Forget(uint32(space), first)
 		}
+		cores.Share()
 	}
 	return first.End, first.End != span.End
 }
@@ -167,74 +174,54 @@ func (db *DB) firstPage(space Space, span ranges.Span) (*keyindex.Page, ranges.S
 	return page, span
 }
 
-// warmStart lists the first keys of span, and may cache their rows. It returns where to go on,
-// unless the values are all too large to cache. An error ends it too: either the DB has stopped,
+// warmStart lists the first keys of span, and may cache their rows. It returns where to go on, unless the values are all
+// too large to cache, and how many pages it has gone through. An error ends it too: either the DB has stopped,
 // or the next read will meet the error again.
-func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, more bool) {
+func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, pages int, more bool) {
 	if db.enter() != nil {
-		return "", false
+		return "", 0, false
 	}
 	defer db.leave()
-	values, buf := db.newValueReader(), buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	o, largeInARow := *db.queue.overlay.Load(), 0
+	loader := db.newRowLoader()
+	defer loader.free()
+	for more = true; more && (pages == 0 || len(loader.unread) > 0 && !loader.full() && pages < loadedPages); pages++ {
+		loader.renew()
+		span.Start, more = db.warmPage(space, span, loader, rows)
+		cores.Share()
+	}
+	return span.Start, pages, db.noteDamage(loader.readFiles()) == nil && more
+}
+
+// warmPage is warmStart for one page, but leaves the files of values unread.
+func (db *DB) warmPage(space Space, span ranges.Span, loader *rowLoader, rows bool) (next string, more bool) {
 	listed, first := db.firstPage(space, span)
-	if listed != nil && (!rows || values.fillListed(o, listed, first, buf)) {
+	if listed != nil && (!rows || db.eachListed(listed, first, db.rows.Keep)) {
 		return first.End, first.End != span.End
 	}
-	next, err := db.listPage(o, space, first, forward, func(p pair) (bool, error) {
+	largeInARow := 0
+	next, err := db.listPage(loader.o, space, first, forward, func(p pair) (bool, error) {
 		if p.length() > SmallValueBytes {
 			largeInARow++
 			return largeInARow < shortScanKeys, nil
 		}
 		largeInARow = 0
-		if key := rowKey(p.key); rows && !db.rows.Keep(key) && o.find(key) == nil {
-			value, err := values.value(p, buf)
-			if err != nil {
-				return false, err
-			}
-			db.warmedRows.Add(1)
-			db.fillRow(o.open(), key, value, true)
+		if !rows {
+			return true, nil
 		}
-		return true, nil
+		return true, loader.add(p)
 	})
+	loader.sift()
 	return next, err == nil && next != span.End && largeInARow < shortScanKeys
 }
 
-// fillListed caches the rows that page lists within span, unless it lacks the places of so many that
-// an iterator would be cheaper. The page must have been found after o was loaded.
-func (r valueReader) fillListed(o overlay, page *keyindex.Page, span ranges.Span, buf *[]byte) (done bool) {
-	const mostSearches = 8
-	db, searches := r.db, 0
-	return db.eachListed(page, span, func(key rowcache.Key, at keyindex.Place) bool {
-		if db.rows.Keep(key) || o.find(key) != nil {
-			return true
-		}
-		value, found := r.appendFrom(at, (*buf)[:0])
-		if !found {
-			var err error
-			value, found, err = r.stored(key, o.open(), value)
-			if err != nil {
-				_ = db.noteDamage(err)
-				return false
-			}
-			searches++
-		}
-		*buf = value
-		db.warmedRows.Add(1)
-		db.fillRow(o.open(), key, value, found)
-		return searches < mostSearches
-	})
-}
-
 // eachListed reports whether f returns true for the rows of all the keys that page lists within span.
-func (db *DB) eachListed(page *keyindex.Page, span ranges.Span, f func(rowcache.Key, keyindex.Place) bool) (all bool) {
+func (db *DB) eachListed(page *keyindex.Page, span ranges.Span, f func(rowcache.Key) bool) (all bool) {
 	l := listedKeys{page: page}
 	for l.at, _ = page.Search([]byte(span.Start)); l.at < page.Len() && span.Contains(page.Key(l.at)); l.at++ {
 		if l.at%rowcache.PrefetchKeys == 0 {
 			db.prefetchListed(l)
 		}
-		if !f(rowcache.KeyOf(page.Space, page.Key(l.at)), page.Place(l.at)) {
+		if !f(rowcache.KeyOf(page.Space, page.Key(l.at))) {
 			return false
 		}
 	}
