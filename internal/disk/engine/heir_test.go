@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	heirRanges = flag.Int("heir.ranges", 540, "replicas in BenchmarkHeir, each of 2.5 MB; a reference node has 4375")
-	heirLeads  = flag.Float64("heir.leads", 0.366, "the share of those that it leads")
+	heirRanges  = flag.Int("heir.ranges", 540, "replicas in BenchmarkHeir, each of 2.5 MB; a reference node has 4375")
+	heirShelves = flag.Bool("heir.shelves", false, "whether it has the layout shelves")
+	heirLeads   = flag.Float64("heir.leads", 0.366, "the share of those that it leads")
 )
 
 // An heir is the storage of a node that is given leaders, and gives up others.
@@ -114,6 +115,9 @@ func (h *heir) read(buf []byte) (hit bool) {
 func BenchmarkHeir(b *testing.B) {
 	const keys, trades, readsInTrade, writesInTrade = 2560, 400, 5000, 1000
 	dir, options := b.TempDir(), engine.Options{MemoryBytes: 256 << 20, RowCacheBytes: (9 << 29) * int64(*heirRanges) / 4375}
+	if *heirShelves {
+		options.Layout = engine.OnShelves
+	}
 	db, err := engine.Open(dir, options)
 	Must(b, err)
 	h := newHeir(b, db, *heirRanges, keys)

@@ -152,7 +152,7 @@ func (db *DB) coolStart(space Space, span ranges.Span) (next string, more bool) 
 	page, first := db.firstPage(space, span)
 	if page != nil && db.enter() == nil {
 		defer db.leave()
-		db.eachListed(page, first, func(key rowcache.Key) bool { db.rows.Spare(key); return true })
+		db.eachListed(page, first, func(key rowcache.Key, _ keyindex.Place) bool { db.rows.Spare(key); return true })
 		if db.keys.Full() {
 			db.keys.Forget(uint32(space), first)
 		}
@@ -195,7 +195,7 @@ func (db *DB) warmStart(space Space, span ranges.Span, rows bool) (next string, 
 // warmPage is warmStart for one page, but leaves the files of values unread.
 func (db *DB) warmPage(space Space, span ranges.Span, loader *rowLoader, rows bool) (next string, more bool) {
 	listed, first := db.firstPage(space, span)
-	if listed != nil && (!rows || db.eachListed(listed, first, db.rows.Keep)) {
+	if listed != nil && (!rows || loader.addListed(listed, first)) {
 		return first.End, first.End != span.End
 	}
 	largeInARow := 0
@@ -215,13 +215,13 @@ func (db *DB) warmPage(space Space, span ranges.Span, loader *rowLoader, rows bo
 }
 
 // eachListed reports whether f returns true for the rows of all the keys that page lists within span.
-func (db *DB) eachListed(page *keyindex.Page, span ranges.Span, f func(rowcache.Key) bool) (all bool) {
+func (db *DB) eachListed(page *keyindex.Page, span ranges.Span, f func(rowcache.Key, keyindex.Place) bool) (all bool) {
 	l := listedKeys{page: page}
 	for l.at, _ = page.Search([]byte(span.Start)); l.at < page.Len() && span.Contains(page.Key(l.at)); l.at++ {
 		if l.at%rowcache.PrefetchKeys == 0 {
 			db.prefetchListed(l)
 		}
-		if !f(rowcache.KeyOf(page.Space, page.Key(l.at))) {
+		if !f(rowcache.KeyOf(page.Space, page.Key(l.at)), page.Place(l.at)) {
 			return false
 		}
 	}

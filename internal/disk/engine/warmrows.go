@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/cores"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/blocks"
 	"github.com/drover-kv/drover/internal/disk/engine/keyindex"
 	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
@@ -25,8 +26,8 @@ var rowLoaders = sync.Pool{New: func() any { return new(rowLoader) }}
 
 // A rowLoader caches the rows of the pairs that walks show it. It reads those that are in files of values file by file, in extents.
 //
-// Invariant: every write of a row's key since its walk began is in o, or in a later layer. So a row
-// that o lacks is one that fillRow may take. TestWarmingNeverCachesAStaleRow checks it.
+// Invariant: every write of a row's key since its value or its place was found is in o, or in a later layer.
+// So a row that o lacks is one that fillRow may take. TestWarmingNeverCachesAStaleRow checks it.
 type rowLoader struct {
 	valueReader
 	o overlay
@@ -41,7 +42,7 @@ type rowLoader struct {
 
 type loadedRow struct {
 	key   rowcache.Key
-	at    keyindex.Place // If it is zero, value is set.
+	at    keyindex.Place // If it is zero, a fresh row has its value, and an unread one needs a search.
 	value []byte
 }
 
@@ -64,15 +65,21 @@ func (l *rowLoader) renew() {
 	if now.open() == l.o.open() {
 		return
 	}
-	unseen := now[0].number > l.o.open().number+1 // A whole layer has come and gone.
-	l.unread = slices.DeleteFunc(l.unread, func(row loadedRow) bool { return unseen || l.o.find(row.key) != nil })
+	written := func(row loadedRow) bool { return l.o.find(row.key) != nil }
+	if now[0].number > l.o.open().number+1 { // A whole layer has come and gone, of which only the key index knows.
+		written = func(row loadedRow) bool {
+			at, _ := l.db.keys.PlaceOf(row.key.Space, row.key.Bytes)
+			return at != row.at
+		}
+	}
+	l.unread = slices.DeleteFunc(l.unread, written)
 	l.o = now
 }
 
 // add takes a pair of a walk that began after the last renew. A sift must follow the walk.
 func (l *rowLoader) add(p pair) error {
 	row := loadedRow{key: rowKey(p.key), at: p.place()}
-	if row.at == 0 || l.db.valueFileOf(fileOf(row.at)) == nil {
+	if !l.canFetch(row.at) {
 		value, err := p.fetch()
 		if err != nil {
 			return err
@@ -85,6 +92,30 @@ func (l *rowLoader) add(p pair) error {
 		l.sift()
 	}
 	return nil
+}
+
+func (l *rowLoader) canFetch(at keyindex.Place) bool {
+	return at != 0 && l.db.valueFileOf(fileOf(at)) != nil
+}
+
+// addListed takes the keys that page lists within span, unless so many would need a search that a walk is
+// cheaper. The page must have been found after the last renew.
+func (l *rowLoader) addListed(page *keyindex.Page, span ranges.Span) (taken bool) {
+	const mostSearches = 8
+	unread, bytes, searches := len(l.unread), l.bytes, 0
+	taken = l.db.eachListed(page, span, func(key rowcache.Key, at keyindex.Place) bool {
+		if l.db.rows.Keep(key) {
+			return true
+		} else if !l.canFetch(at) {
+			at, searches = 0, searches+1
+		}
+		l.unread, l.bytes = append(l.unread, loadedRow{key: key, at: at}), l.bytes+lengthOf(at)
+		return searches <= mostSearches
+	})
+	if !taken {
+		l.unread, l.bytes = l.unread[:unread], bytes
+	}
+	return taken
 }
 
 // appendedTo returns the copy of b that it has added to arena.
@@ -144,10 +175,10 @@ func (l *rowLoader) readFiles() error {
 	return nil
 }
 
-// readFile caches rows, whose values are those that are wanted. If they have left their places, it searches for each.
+// readFile caches rows, whose values are those that are wanted. If they have no places, or have left them, it searches for each.
 func (l *rowLoader) readFile(file uint64, rows []loadedRow) error {
 	l.valueReader = l.db.newValueReader() // A place stays true through a rewrite, or else says nothing.
-	if !l.fetch(file, l.wanted, l.values) {
+	if file == 0 || !l.fetch(file, l.wanted, l.values) {
 		for _, row := range rows {
 			if l.o.find(row.key) != nil { // A search would teach the key index a place that may be outdated.
 				continue
@@ -157,6 +188,7 @@ func (l *rowLoader) readFile(file uint64, rows []loadedRow) error {
 				return err
 			}
 			l.fill(row.key, value, found)
+			cores.ShareOneIn(8)
 		}
 		return nil
 	}
