@@ -36,6 +36,15 @@ Figures are CPU time on a crowded machine, one run each, unless they say otherwi
 1. **A new row takes the place of a spare one** (`rowcache/reuse.go`). Rows that are followed, or no longer led, are in lists by size, as holes were. The ring turns only when none fits.
    `BenchmarkHeir` missed **0.41% of its reads, from 4.05%,** of which 0.14 are large values. A row's header grows by 9 bytes, which is 0.9% of the cache at 1 KB.
 2. **A commit's writes search the key index together** (`keyindex/together.go`). `BenchmarkNote` took 0.80 and 0.96 µs a write, from 1.86 and 3.29.
+3. **Warming reads file by file** (`warmrows.go`). It gathers the keys of up to 8 MB, sorts them by their places, and reads extents. Rows are prefetched sixteen at a time.
+   A range of 2.5 MB took 54 reads of files, from 158, and a trade of leaders 10.0 ms, from 16.4 and 19.7. The pace follows the cost, so a cold node took 39 to 44 leaders a second, from 32.
+   - The old way tried each page by its places, and gave up after eight searches. A value of under 256 bytes has no place, and the workload has twenty in a page. So every page paid for eight searches *and* an iterator.
+     The searches are now counted before any is made.
+   - A commit in the middle of a page lost the rest of its rows, since nothing is cached by a read that a commit has overtaken. Rows that wait now move on to the next overlay.
+   - *Two wrong turns.* Walking every page that lacked a row would have had a new node read a third of each snapshot again, for the sake of values too large to cache.
+     And giving up the waiting rows once a whole layer had passed unseen lost nine tenths of them in the test with slow reads. The key index now vouches for those.
+
+   `TestWarmingNeverCachesAStaleRow` commits random writes during each read of a file. It caught each of three planted omissions in four or five runs of five.
 
 ## What was not built
 | Option | Why not |
