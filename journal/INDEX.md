@@ -207,6 +207,7 @@ Written by `go run ./tools/journal`.
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
 - [The figures of 0.3.0](measurements/performance-of-0.3.0.md)
 - [An independent attack on the proofs of limits](measurements/proofs-of-limits.md)
+- [`quarter` with 45 GB, before and after the work on speed](measurements/quarter-in-both-layouts.md)
 - [`quarter` with cheap reads](measurements/quarter-with-cheap-reads.md)
 - [`quarter` with fewer rules](measurements/quarter-with-fewer-rules.md)
 - [`quarter` with loops that go first](measurements/quarter-with-precedence.md)
