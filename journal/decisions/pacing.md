@@ -8,6 +8,8 @@
 - **It hurried when it should not.** A noisy minute before the join became the baseline. One such `grow` was even in 27 s, at nearly twice the usual p99.
 - **It was hard to reason about:** 367 lines, with about two dozen constants and a memory of minutes.
 
+Bytes [no longer count against the number of small snapshots](what-a-snapshot-waits-for.md), as they do below.
+
 ## Two designs
 1. **The learned baseline,** with its probes. `cc9ba53` is the last commit that has it.
 2. **Absolute signals** (`c62d416`, and kept). The pace is a function of the last second or so, in 220 lines.

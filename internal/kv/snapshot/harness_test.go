@@ -38,7 +38,6 @@ type peer struct {
 	installed map[ranges.RangeID]engine.Home
 	refusal   error
 	noRoom    int // Calls of NoRoom.
-	mostAdmit int
 	late      map[ranges.NodeID]time.Duration
 	openViews atomic.Int64
 }
@@ -263,7 +262,6 @@ func (p *peer) SnapshotEnded(o wire.Offer, err error) {
 func (p *peer) Admit(o wire.Offer) error {
 	if p.refusal == nil {
 		p.admitted[o.Desc.ID] = true
-		p.mostAdmit = max(p.mostAdmit, len(p.admitted))
 	}
 	return p.refusal
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -160,9 +161,41 @@ func TestEitherEndSetsThePace(t *testing.T) {
 	}
 }
 
+// A streamCounter counts the stages that have begun and are not yet whole.
+type streamCounter struct {
+	engine.Engine
+	mu         sync.Mutex
+	open, most int
+}
+
+type countedStage struct {
+	engine.Stage
+	counter *streamCounter
+}
+
+func (c *streamCounter) add(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.open += n
+	c.most = max(c.most, c.open)
+}
+
+func (c *streamCounter) Stage(id ranges.RangeID) engine.Stage {
+	c.add(1)
+	return countedStage{c.Engine.Stage(id), c}
+}
+
+func (s countedStage) Prepare(records []engine.Record) error {
+	defer s.counter.add(-1)
+	return s.Stage.Prepare(records)
+}
+
 func TestOnlySilenceEndsATransfer(t *testing.T) {
 	for _, atSender := range []bool{true, false} {
-		scenario(t, func(t *testing.T, n *network, from, to *peer) {
+		scenario(t, func(t *testing.T, n *network, from, _ *peer) {
+			streams := &streamCounter{Engine: memengine.New()}
+			to := newPeer(t, 2, streams, nil)
+			n.peers[2] = to
 			map[bool]*peer{true: from, false: to}[atSender].SetRate(2 << 10) // A chunk in 32 s.
 			other := n.add(3)
 			other.SetRate(2 << 10)
@@ -177,8 +210,8 @@ func TestOnlySilenceEndsATransfer(t *testing.T) {
 					t.Errorf("the store heard of no progress for %v", s.longest)
 				}
 			}
-			if to.mostAdmit != flow.MaxStreams {
-				t.Errorf("%d streams at once", to.mostAdmit)
+			if streams.most != flow.MaxStreams {
+				t.Errorf("%d streams at once", streams.most)
 			}
 		})
 	}
@@ -459,8 +492,8 @@ func TestSmallSnapshotsArePacedByTheirNumberUnlessTheyRepair(t *testing.T) {
 	}
 }
 
-// Either limit alone would allow these in one second.
-func TestASnapshotPaysForItsStartAndForItsBytes(t *testing.T) {
+// Each limit alone allows these in one second.
+func TestSnapshotsOfAMiddlingSizeMayUseUpBothLimits(t *testing.T) {
 	scenario(t, func(t *testing.T, _ *network, from, _ *peer) {
 		from.serveClients()
 		start := time.Now()
@@ -469,7 +502,7 @@ func TestASnapshotPaysForItsStartAndForItsBytes(t *testing.T) {
 			sends = append(sends, from.offer(id+2, 2, megabytes(2), ranges.Balance))
 		}
 		succeeds(t, sends...)
-		between(t, start, 1800*time.Millisecond, 2200*time.Millisecond)
+		between(t, start, 950*time.Millisecond, 1200*time.Millisecond)
 	})
 }
 

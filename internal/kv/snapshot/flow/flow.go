@@ -116,19 +116,15 @@ func (c *Control) Start(in *Intake, o wire.Offer, room ranges.Room) error {
 	}
 	in.reserved = o.Bytes
 	c.reserved += o.Bytes
-	// The next start also waits for as long as these bytes take. Otherwise ranges of a middling
-	// size would use up both limits at once. Large snapshots overlap, so that In is never idle.
-	if c.Counted(o) && !in.slot.large {
-		c.Starts.debit(float64(o.Bytes) / pace.SnapshotBytes)
-	}
 	return nil
 }
 
 // Arrived says that a snapshot is whole, and has commit called when it should enter the engine. That takes three syncs
 // and holds up the engine's writes, for one snapshot or for many. So small ones that only balance wait for those behind them,
-// until most of the slots wait, or else until the window of the pace ends.
+// until six wait, or else until the window of the pace ends. Meanwhile the next streams run.
 func (c *Control) Arrived(in *Intake, commit func()) {
 	in.commit, c.arrived = commit, append(c.arrived, in)
+	c.receiving.endStream(in.slot)
 	if in.slot.large || in.slot.priority != ranges.Balance {
 		c.commitArrived()
 	}
@@ -136,8 +132,8 @@ func (c *Control) Arrived(in *Intake, commit func()) {
 }
 
 func (c *Control) commitIfGathered() {
-	const gathered = MaxStreams * 3 / 4 // The other slots keep the pace in use meanwhile.
-	if len(c.arrived) >= min(gathered, len(c.receiving.holders)) {
+	const gathered = 6
+	if len(c.arrived) >= gathered || !c.receiving.streaming() {
 		c.commitArrived()
 	}
 }

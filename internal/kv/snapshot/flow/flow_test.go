@@ -95,7 +95,7 @@ func TestSmallSnapshotsThatBalanceAreCommittedTogether(t *testing.T) {
 	arrive(intakes[:5])
 	expect(0, "while more will come")
 	arrive(intakes[5:7])
-	expect(6, "once most slots wait")
+	expect(6, "once six wait")
 	c.EndWindow(time.Time{}.Add(time.Second), pace.Window{}, 0)
 	expect(7, "after the window")
 
@@ -114,4 +114,26 @@ func TestSmallSnapshotsThatBalanceAreCommittedTogether(t *testing.T) {
 	accept(ranges.Balance, 2*largeBytes, 20)
 	arrive(intakes[:1])
 	expect(1, "of large ones")
+}
+
+func TestASnapshotThatIsWholeLetsTheNextStreamRun(t *testing.T) {
+	c, started := New(time.Time{}), 0
+	var intakes []*Intake
+	for range 2 * maxHolders {
+		in, err := c.Accept(wire.Offer{Desc: ranges.InitialDescriptor(2, 1), Priority: ranges.Balance}, 0, ranges.Room{Free: 1 << 40}, func() { started++ })
+		if err != nil {
+			t.Fatal(err)
+		}
+		intakes = append(intakes, in)
+	}
+	for whole, in := range intakes[:maxHolders] { // No commit ends.
+		if want := min(whole+MaxStreams, maxHolders); started != want {
+			t.Fatalf("%d have started once %d are whole, want %d", started, whole, want)
+		}
+		c.Arrived(in, func() {})
+	}
+	c.Finish(intakes[0])
+	if started != maxHolders+1 {
+		t.Errorf("%d have started once one has ended", started)
+	}
 }

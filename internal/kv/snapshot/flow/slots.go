@@ -14,6 +14,9 @@ const (
 	MaxStreams      = 8
 	MaxLargeStreams = 3
 	largeBytes      = 16 << 20
+
+	// maxHolders also counts the snapshots that are whole, and only wait to be committed. They hold no memory, and use no link.
+	maxHolders = 3 * MaxStreams
 )
 
 // Slots limits how many streams run at once. A stream counts only against those
@@ -27,13 +30,14 @@ type Slots struct {
 type Slot struct {
 	priority ranges.Priority
 	large    bool
+	whole    bool // Its stream has ended.
 	granted  func()
 }
 
 // Request joins the queue, and has granted called when the stream may run. Granted
 // or not, the slot must be released.
 func (s *Slots) Request(priority ranges.Priority, bytes int64, granted func()) *Slot {
-	wanted := &Slot{priority, bytes > largeBytes, granted}
+	wanted := &Slot{priority: priority, large: bytes > largeBytes, granted: granted}
 	i := len(s.queue)
 	for i > 0 && s.queue[i-1].priority < priority {
 		i--
@@ -41,6 +45,16 @@ func (s *Slots) Request(priority ranges.Priority, bytes int64, granted func()) *
 	s.queue = slices.Insert(s.queue, i, wanted)
 	s.grant()
 	return wanted
+}
+
+// endStream lets the next stream run, although the slot is still held.
+func (s *Slots) endStream(slot *Slot) {
+	slot.whole = true
+	s.grant()
+}
+
+func (s *Slots) streaming() bool {
+	return slices.ContainsFunc(s.holders, func(held *Slot) bool { return !held.whole })
 }
 
 // Release gives up a slot, or a place in the queue.
@@ -62,14 +76,18 @@ func (s *Slots) grant() {
 }
 
 func (s *Slots) fits(wanted *Slot) bool {
-	streams, large := 0, 0
+	holders, streams, large := 0, 0, 0
 	for _, held := range s.holders {
-		if held.priority >= wanted.priority {
+		if held.priority < wanted.priority {
+			continue
+		}
+		holders++
+		if !held.whole {
 			streams++
-			if held.large {
-				large++
-			}
+		}
+		if held.large {
+			large++
 		}
 	}
-	return streams < MaxStreams && (!wanted.large || large < MaxLargeStreams)
+	return holders < maxHolders && streams < MaxStreams && (!wanted.large || large < MaxLargeStreams)
 }
