@@ -158,6 +158,7 @@ Written by `go run ./tools/journal`.
 - [A replica that has lost its data waits](decisions/waiting-replicas.md)
 - [Weights in place of verdicts](decisions/weights.md)
 - [What a new or quiet client costs](decisions/what-a-quiet-client-costs.md)
+- [What a snapshot of 2.6 MB waits for](decisions/what-a-snapshot-waits-for.md)
 - [What a request costs after the steady path](decisions/write-path-cpu.md)
 - [Crowded ranges count against health, and zones' names are checked](decisions/zones-in-the-status.md)
 

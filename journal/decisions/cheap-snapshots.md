@@ -51,3 +51,9 @@ The first version gave all staged tables the larger blocks. `TestTheMirrorHasThe
 
 ## What is left
 The first compaction is now over half of the cost, since Pebble 2.1 cannot ingest files of values. See [base-files.md](base-files.md).
+
+## A leader's rows
+A leader takes most values from its row cache. On cloud machines that was 47% of a sender's CPU, and two thirds of it was waiting for a row's bucket and header, one key after another.
+A view now notes 16 keys, and prefetches their rows together, as clients' reads do. `BenchmarkSendALeadersRanges` went from 0.88, 1.01 and 1.02 CPU seconds a GB to 0.70, 0.67 and 0.75, in turns on a crowded machine.
+
+One row that is missing makes the window as large as a range of 2.6 MB, and those machines took about 8 ms to gather that without a pause. It now [shares its core](staying-awake.md), as the committer does. That was not measured alone.

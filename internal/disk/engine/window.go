@@ -15,7 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/disk/engine/blocks"
+	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
 )
 
 const (
@@ -89,28 +91,31 @@ func (v *view) load(w *window, bounds *pebble.IterOptions) (next []byte, err err
 	}
 	w.emptied()
 	limit := shortWindowBytes
-	for it.First(); it.Valid() && len(w.bytes) < limit; it.Next() {
-		p, complete, err := v.gather(w, it)
-		if err != nil {
-			return nil, closeIter(it, err)
-		} else if complete {
-			continue
-		}
-		lazy := it.LazyValue()
-		stored, live := version.BlobFiles.LookupPhysical(lazy.Fetcher.BlobFileID)
-		if !live {
-			return nil, closeIter(it, fmt.Errorf("%w: the value of key %q is in no file", pebble.ErrCorruption, it.Key()))
-		}
-		f := w.files[uint64(stored.FileNum)]
-		if f == nil {
-			f = &valueFile{path: v.db.fs.PathJoin(v.db.dir, blobName(uint64(stored.FileNum))), size: int64(stored.Size)}
-			w.files[uint64(stored.FileNum)] = f
-			if v.cached {
-				f.open = v.db.valueFileOf(uint64(lazy.Fetcher.BlobFileID))
+	lacking := make([]separatedValue, 0, rowcache.PrefetchKeys)
+	for it.First(); it.Valid() && len(w.bytes) < limit; {
+		for lacking = lacking[:0]; it.Valid() && len(w.bytes) < limit && len(lacking) < cap(lacking); it.Next() {
+			cores.ShareOneIn(128)
+			lacking, err = w.gather(it, lacking)
+			if err != nil {
+				return nil, closeIter(it, err)
 			}
 		}
-		f.unread = append(f.unread, blocks.Value{Handle: blob.DecodeHandleSuffix(lazy.ValueOrHandle), Start: p.value, End: p.end})
-		limit = windowBytes
+		for _, value := range v.takeRows(w, lacking) {
+			stored, live := withID(version.BlobFiles.LookupPhysical, value.file)
+			if !live {
+				return nil, closeIter(it, fmt.Errorf("%w: the value of key %q is in no file", pebble.ErrCorruption, w.bytes[value.key:value.value]))
+			}
+			f := w.files[uint64(stored.FileNum)]
+			if f == nil {
+				f = &valueFile{path: v.db.fs.PathJoin(v.db.dir, blobName(uint64(stored.FileNum))), size: int64(stored.Size)}
+				w.files[uint64(stored.FileNum)] = f
+				if v.cached {
+					f.open = v.db.valueFileOf(value.file)
+				}
+			}
+			f.unread = append(f.unread, blocks.Value{Handle: value.handle, Start: value.value, End: value.end})
+			limit = windowBytes
+		}
 	}
 	if it.Valid() {
 		next = bytes.Clone(it.Key())
@@ -119,26 +124,46 @@ func (v *view) load(w *window, bounds *pebble.IterOptions) (next []byte, err err
 	return next, cmp.Or(closeIter(it, w.fill(v.db)), v.db.Err())
 }
 
-// gather adds the pair at which it stands to w. For a value that is in a file of values, and not in the row cache, it only leaves room.
-func (v *view) gather(w *window, it *pebble.Iterator) (p windowPair, complete bool, err error) {
-	p.key = len(w.bytes)
-	w.bytes = append(w.bytes, it.Key()[prefixBytes:]...)
-	lazy := it.LazyValue()
-	p.value, p.end = len(w.bytes), len(w.bytes)+lazy.Len()
-	w.bytes, w.pairs = slices.Grow(w.bytes, lazy.Len())[:p.end], append(w.pairs, p)
-	room := w.bytes[p.value:p.end:p.end]
-	var value []byte
-	switch {
-	case !inValueFile(lazy):
-		value, err = it.ValueAndErr()
-		complete = true
-	case v.cached:
-		value, complete = v.db.storedRow(it.Key(), v.asOf, new(room))
+// A separatedValue is a pair for whose value a window has only left room.
+type separatedValue struct {
+	windowPair
+	file   uint64 // The ID that tables know it by.
+	handle blob.HandleSuffix
+}
+
+// gather adds the pair at which it stands to w. If its value is in a file of values, it is added to lacking.
+func (w *window) gather(it *pebble.Iterator, lacking []separatedValue) ([]separatedValue, error) {
+	key, lazy := it.Key()[prefixBytes:], it.LazyValue()
+	if !inValueFile(lazy) {
+		value, err := it.ValueAndErr()
+		w.add(key, value)
+		return lacking, err
 	}
-	if complete {
-		copy(room, value)
+	w.add(key, nil)
+	p := &w.pairs[len(w.pairs)-1]
+	p.end += lazy.Len()
+	w.bytes = slices.Grow(w.bytes, lazy.Len())[:p.end]
+	return append(lacking, separatedValue{*p, uint64(lazy.Fetcher.BlobFileID), blob.DecodeHandleSuffix(lazy.ValueOrHandle)}), nil
+}
+
+// takeRows copies into w those of a few values that the row cache has, and returns the others. It looks for all at once, since
+// each row is two misses in the processor's cache.
+func (v *view) takeRows(w *window, lacking []separatedValue) []separatedValue {
+	if !v.cached {
+		return lacking
 	}
-	return p, complete, err
+	keys := make([]rowcache.Key, 0, rowcache.PrefetchKeys)
+	for _, value := range lacking {
+		keys = append(keys, rowcache.KeyOf(uint32(v.space), w.bytes[value.key:value.value]))
+	}
+	v.db.prefetchRows(keys)
+	rest := lacking[:0]
+	for i, value := range lacking {
+		if _, cached := v.db.storedRow(keys[i], v.asOf, new(w.bytes[value.value:value.end:value.end])); !cached {
+			rest = append(rest, value)
+		}
+	}
+	return rest
 }
 
 // inValueFile is false too for an older value of a key, which its table may keep in a block apart.
@@ -208,6 +233,7 @@ func (fill *filling) read(f *valueFile, file *blocks.File) (err error) {
 		f.index, err = file.ValueIndex()
 	}
 	for rest, n := f.unread, 0; len(rest) > 0 && err == nil; rest = rest[n:] {
+		cores.ShareOneIn(8)
 		began := time.Now()
 		n, err = file.Fetch(f.index, rest, fill.into)
 		if time.Since(began) >= diskWait && len(fill.files) > 0 {
