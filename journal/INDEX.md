@@ -118,6 +118,7 @@ Written by `go run ./tools/journal`.
 - [Restarts that are not felt](decisions/restarts.md)
 - [Restoring a prefix into a cluster that serves](decisions/restoring-a-prefix.md)
 - [A page in reverse names the greatest key that its span could hold](decisions/reverse-scans.md)
+- [Fewer packets between busy clients and nodes](decisions/riding.md)
 - [Rights by prefix](decisions/rights-by-prefix.md)
 - [A node that works in rounds](decisions/rounds.md)
 - [Salvage and the scrub, apart from the engine](decisions/salvage-apart.md)

@@ -64,6 +64,32 @@ func TestABusyClientSendsTwiceInARoundTrip(t *testing.T) {
 	}
 }
 
+func TestWherePacketsQueueABusierClientSendsLessOften(t *testing.T) {
+	for _, c := range []struct {
+		trip        time.Duration
+		conns       int
+		open        int64
+		sendsToEach int
+	}{
+		{2 * time.Millisecond, 80, 4 * busyRequests, 500},
+		{4 * time.Millisecond, 80, 4 * busyRequests, 250}, // A turn takes a round trip.
+		{6 * time.Millisecond, 48, 4 * busyRequests, 167},
+		{time.Second, 80, 100 * busyRequests, 125},
+		{6 * time.Millisecond, 12, 4 * busyRequests, 333}, // With few nodes, half of one.
+		{time.Second, 12, 100 * busyRequests, 250},
+		{8 * time.Millisecond, 80, 2 * busyRequests, 250}, // Fewer callers meet shorter turns.
+		{8 * time.Millisecond, 80, busyRequests, 500},
+	} {
+		virtual.Test(t, func(t *testing.T) {
+			times := rotateAcross(c.trip, c.conns, c.open)[0]
+			settled, _ := slices.BinarySearch(times, time.Second/2)
+			if got := 2 * (len(times) - settled); got < c.sendsToEach-2 || got > c.sendsToEach+2 {
+				t.Errorf("%+v: it sent %d times a second", c, got)
+			}
+		})
+	}
+}
+
 func TestNoRequestWaitsLongForItsTurnHoweverManyNodes(t *testing.T) {
 	for _, conns := range []int{10, 80, 1000} {
 		virtual.Test(t, func(t *testing.T) {
@@ -151,7 +177,7 @@ func TestSendsWritesEveryConnectionHoweverMany(t *testing.T) {
 		if len(sends.due) != n {
 			t.Fatalf("%d sends are due for %d connections", len(sends.due), n)
 		}
-		sends.Offer(true)
+		sends.Offer(0)
 		for _, w := range waiters {
 			if resp := <-w; resp.Code != wire.OK {
 				t.Fatalf("got %+v", resp)

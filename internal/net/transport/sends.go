@@ -3,6 +3,9 @@ package transport
 import (
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
 )
 
 const (
@@ -14,13 +17,20 @@ const (
 
 	// Beyond that, each goroutine makes this many, so that they go side by side.
 	sendsPerGoroutine = 32
+
+	// A loop that keeps a beat leaves a connection alone for restBeats after any send on it.
+	restBeats = 2
 )
 
 // Sends notes the connections for which answers have been queued, so that each is written
 // once for all of them. The zero Sends is ready for use, by any goroutines.
+//
+// A node keeps a beat where packets are dear. Nearly each frame from a busy client is answered at once, for the sake of its
+// reads, so other answers then ride with those. A connection that has been quiet waits for nothing. See journal/decisions/riding.md.
 type Sends struct {
-	mu  sync.Mutex
-	due []*outbox
+	mu      sync.Mutex
+	due     []*outbox
+	beating bool // Another Offer will come unasked.
 }
 
 func (s *Sends) add(o *outbox) {
@@ -29,33 +39,57 @@ func (s *Sends) add(o *outbox) {
 	} else if o.listed.Load() != s {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		o.listed.Store(s)
+		s.list(o)
+	}
+}
+
+func (s *Sends) list(o *outbox) {
+	if o.listed.Swap(s) != s {
 		s.due = append(s.due, o)
 	}
 }
 
-// Offer sends the answers. It never blocks. A caller in a hurry leaves all but a few sends to other goroutines.
-func (s *Sends) Offer(hurried bool) {
-	var room [unhurriedSends]*outbox
-	var many []*outbox
-	few := room[:]
-	if hurried {
-		few = room[:inlineSends]
+// takes is add for a caller that is no loop. It does nothing, and reports false, unless there is a beat. s may be nil.
+func (s *Sends) takes(o *outbox) bool {
+	if _, within := o.socket.(*stream); s == nil || within {
+		return false
 	}
 	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.beating {
+		s.list(o)
+	}
+	return s.beating
+}
+
+// Offer sends the answers that are due. It never blocks. Unless beat is zero, the caller must call it again within about that time.
+// Without a beat it is in a hurry, and leaves all but a few sends to other goroutines.
+func (s *Sends) Offer(beat time.Duration) {
+	var room [unhurriedSends]*outbox
+	due, inline, restsSince := room[:0], inlineSends, clock.Never
+	if beat != 0 {
+		inline, restsSince = unhurriedSends, clock.Now().Add(-restBeats*beat)
+	}
+	s.mu.Lock()
+	s.beating = beat != 0
+	resting := s.due[:0]
 	for _, o := range s.due {
-		o.listed.CompareAndSwap(s, nil)
+		if o.sentAfter(restsSince) {
+			resting = append(resting, o)
+		} else {
+			o.listed.CompareAndSwap(s, nil)
+			due = append(due, o)
+		}
 	}
-	n := copy(few, s.due)
-	if n < len(s.due) {
-		n, many = 0, slices.Clone(s.due)
-	}
-	clear(s.due)
-	s.due = s.due[:0]
+	clear(s.due[len(resting):])
+	s.due = resting
 	s.mu.Unlock()
 
-	offerAll(few[:n])
-	for part := range slices.Chunk(many, sendsPerGoroutine) {
+	if len(due) <= inline {
+		offerAll(due)
+		return
+	}
+	for part := range slices.Chunk(slices.Clone(due), sendsPerGoroutine) {
 		go offerAll(part)
 	}
 }

@@ -40,7 +40,7 @@ func (h instant) Serve(_ transport.Principal, calls []transport.Call) {
 			for i := range writes {
 				writes[i].ReplyAmong(&sends, wire.Response{})
 			}
-			sends.Offer(true)
+			sends.Offer(0)
 		})
 	}
 }

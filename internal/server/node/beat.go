@@ -49,8 +49,8 @@ func (b *beat) hearProbe(took time.Duration) {
 	b.trip.Store(int64(usual))
 }
 
-// after follows each round of the first loop, and returns Length.
-func (b *beat) after(began time.Duration) time.Duration {
+// renew precedes each round of the first loop, and returns Length.
+func (b *beat) renew(began time.Duration) time.Duration {
 	if span := began - b.since; span >= beatLook {
 		b.since = began
 		b.length.Store(int64(b.choose(b.messages.Swap(0), span)))

@@ -22,7 +22,7 @@ func (s *beatScene) run(trip time.Duration, messagesPerS func(beat time.Duration
 		for messages += messagesPerS(s.Length()) * gap.Seconds(); messages >= 1; messages-- {
 			s.messages.Add(1)
 		}
-		s.after(s.now)
+		s.renew(s.now)
 		s.now += gap
 	}
 	return s.Length()
