@@ -35,3 +35,11 @@ ranges too, by tracking the keys in flight, was not built.
 
 **Checked.** The simulator's seeds 7,000,001 to 7,100,000 pass at `80b5071`, and all 32 deliberate bugs are caught there.
 The new one, deciding behind unapplied entries, is caught by a script and at seed 3.
+
+## Later: deciding behind unapplied entries
+With writes that take 8 to 30 ms, a range often has an entry in flight. Followers' reads then took 1.1 to 1.3% of a node on cloud machines, and were [four fifths of a steady node's misses](led-rows-stay.md).
+
+A leader now also decides behind up to 32 unapplied writes, if every unapplied entry is a batch that it has proposed, none is of a transaction or a gate, and none has the key. That is the rule within an entry, extended backwards.
+It uses only what is in memory, so a busy range still waits for no disk. No format changes: such an entry means what it did.
+
+In `TestWritesAreDecidedBehindEntriesThatLeaveTheirKeysAlone`, with six entries in flight, applying took at most the 247 reads that it must, where it took 991.

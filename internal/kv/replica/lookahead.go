@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica/view"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
@@ -16,7 +17,7 @@ const lookaheadTimeout = view.LostAfter
 // it the leader decides them, and no replica has to read in order to apply them. An
 // entry can only commit after the very entries that its leader had before it, so the
 // decisions hold whoever commits them. Keys that are in memory are read at once, and
-// only for the others do the writes wait.
+// only for the others do the writes wait. They wait only if all earlier entries have been applied.
 //
 // values are what their keys hold once entry at is applied. lookAhead uses them only if that
 // is still the last entry.
@@ -39,7 +40,7 @@ func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 	case known != nil && a.at == l.Last:
 		return known, true
 	case r.State.Applied < l.Last && !mutant.On("decided-behind-unapplied"):
-		return nil, true // Storage is behind the log, and a busy range must not wait for it.
+		return r.peekBehindUnapplied(), true // Storage is behind the log, and a busy range must not wait for it.
 	}
 	needs := needsOf(r.calls.writes.calls)
 	if values, known := needs.Peek(r.env.Engine, r.State.Home.Space); known || r.due(until) {
@@ -54,6 +55,30 @@ func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 		}
 	})
 	return nil, false
+}
+
+// mostUnapplied is how many writes peekBehindUnapplied looks at. It bounds what each entry of a busy range pays.
+const mostUnapplied = 32
+
+// peekBehindUnapplied returns what memory has of the keys that the waiting writes will test, and that no unapplied entry can change.
+// Followers would have to read those from their disks.
+func (r *Replica) peekBehindUnapplied() statemachine.Values {
+	waiting := r.lead.proposals.waiting
+	if n := len(waiting); n > mostUnapplied || ranges.Index(n) != r.lead.Last-r.State.Applied {
+		return nil // Some entry is of another kind, or nobody waits for it.
+	}
+	needs, seen := needsOf(r.calls.writes.calls), 0
+	for i := 0; i < len(waiting) && len(needs) > 0; i++ {
+		for _, c := range waiting[i].calls {
+			seen++
+			if seen > mostUnapplied || c.req.Op >= wire.SetGate { // Those change more than their key.
+				return nil
+			}
+			delete(needs, string(c.req.Key))
+		}
+	}
+	values, _ := needs.Peek(r.env.Engine, r.State.Home.Space)
+	return values
 }
 
 // needsOf returns what one entry's worth of calls will test.

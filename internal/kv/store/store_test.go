@@ -277,6 +277,47 @@ func TestConditionalWritesOfCachedKeysWaitForNoRead(t *testing.T) {
 	}
 }
 
+// Several entries are in the log at a time. Each write gets the result that its order gives it, and most are decided all the same.
+func TestWritesAreDecidedBehindEntriesThatLeaveTheirKeysAlone(t *testing.T) {
+	const rounds, inFlight, keys = 300, 6, 12
+	l, rng := newLone(t), rand.New(rand.NewPCG(1, 2))
+	s, err := l.open()
+	l.must(err)
+	l.run(s, time.Second)
+	var want [keys]int64
+	var session wire.SessionID
+	answers, mustRead := 0, 0
+	for range rounds {
+		var written [keys]bool
+		l.cached = true
+		for range inFlight {
+			session++
+			key := rng.IntN(keys)
+			req := &wire.Request{Op: wire.Increment, Range: ranges.FirstRange, Key: []byte{'a' + byte(key)}, Delta: 1, Deadline: clock.Never}
+			req.ID, want[key] = wire.WriteID{Session: session, Seq: 1}, want[key]+1
+			number := want[key]
+			if rng.IntN(4) == 0 {
+				req.Op, req.Value, req.Delta, want[key], number = wire.Put, []byte("7"), 0, 7, 0
+			} else if written[key] {
+				mustRead++
+			}
+			written[key] = true
+			s.Submit(req, func(resp wire.Response) {
+				answers++
+				if resp.Code != wire.OK || resp.Number != number {
+					t.Errorf("write %v got %+v, and should get %d", req.ID, resp, number)
+				}
+			})
+			s.Turn()
+		}
+		l.cached = false // As on a follower.
+		l.run(s, 10*time.Millisecond)
+	}
+	if answers != rounds*inFlight || l.reads == 0 || l.reads > mustRead {
+		t.Errorf("%d answers took %d reads, of which at most %d were needed", answers, l.reads, mustRead)
+	}
+}
+
 func liveBytes() int64 {
 	var stats runtime.MemStats
 	runtime.GC()
