@@ -654,7 +654,7 @@ Written by `go run ./tools/journal`.
 - [An overload of all nodes cost every idle range its leader](bugs/overload-shuns-every-node.md)
 - [Calls that were overtaken in a leader's queue were never refused](bugs/overtaken-calls-wait-for-ever.md)
 - [A `PUBLISH` that was pipelined with a write took effect after later commands](bugs/packed-publish-is-relayed-late.md)
-- [Packs of large reads were fetched although the node had no room for them](bugs/packs-are-read-to-be-dropped.md)
+- [A flood of unread Redis gets took a small node past its memory again](bugs/packs-are-read-to-be-dropped.md)
 - [The padded `QUEUED` made three libraries apply a transaction twice](bugs/padded-queued-breaks-old-libraries.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bugs/parity-drops-writes-of-the-first-version.md)
 - [Two `drover certs password` at once undid each other](bugs/password-changes-undo-each-other.md)

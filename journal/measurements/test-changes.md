@@ -1446,4 +1446,4 @@ An independent check of the lines that were removed from fault tests and checker
 - `TestFoldsGoAtAnEvenPace` [has no surveys](../bugs/the-test-of-folds-counted-a-survey.md).
 - The tests of `server/messages` [run in virtual time](../bugs/a-stall-failed-the-test-of-held-offers.md).
 
-Neither has another load, limit or count. They await a verdict.
+Neither has another load, limit or count. An independent reader found the first as strict about folds. The second awaits a verdict.

@@ -1,8 +1,12 @@
 package resp
 
 import (
+	"crypto/tls"
 	"net"
+	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,5 +60,48 @@ func TestAnEvictedConnectionDoesNotWaitForItsCommands(t *testing.T) {
 		}
 		close(proceed)
 		d.stop()
+	}
+}
+
+// Nothing bounds how many such connections there are.
+func TestAnEvictedConnectionKeepsNoBufferWhileItsCommandWaits(t *testing.T) {
+	proceed := make(chan bool)
+	defer close(proceed)
+	var freed atomic.Bool
+	d := open(t, func(d *frontend) {
+		useTLS(d)
+		cfg := d.TLS.Clone()
+		d.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			runtime.SetFinalizer(hello.Conn, func(any) { freed.Store(true) }) // Only TLS refers to that.
+			return cfg, nil
+		}
+		d.Quota = quota.NewPool(quota.Limits{Connections: 10, Clients: 1, Bytes: 64 << 20})
+		d.fake.before = func(wire.Request, time.Duration) error { <-proceed; return nil }
+	})
+	await := func(what string, done func() bool) {
+		for began := time.Now(); !done(); time.Sleep(moment) {
+			if time.Since(began) > 30*time.Second {
+				t.Fatal(what)
+			}
+		}
+	}
+	secure(t, d.dial().Conn).sendRaw("GET a\r\n" + strings.Repeat("PING\r\n", fullSocketBytes/6))
+	var in *readAhead
+	d.pauses.mu.Lock()
+	for p := range d.pauses.pipes {
+		in = p.tcp.(*readAhead)
+	}
+	d.pauses.mu.Unlock()
+	buffered := func() bool {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		return in.ahead.Cap() > 0
+	}
+	await("nothing is read ahead", buffered)
+
+	secure(t, d.dial().Conn).script("PING => PONG")
+	await("TLS is kept", func() bool { runtime.GC(); return freed.Load() })
+	if buffered() {
+		t.Error("what was read ahead is kept")
 	}
 }

@@ -52,7 +52,7 @@ func (r *readAhead) begin(secure *tls.Conn) securedConn {
 	return securedConn{secure, r}
 }
 
-// end leaves the socket to others, with a deadline that has passed.
+// end leaves the socket to others, with a deadline that has passed. It keeps no buffer, since a pipeline can outlast its connection by seconds.
 func (r *readAhead) end() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -60,6 +60,7 @@ func (r *readAhead) end() {
 	for r.secure, r.wanted = nil, true; r.reading; {
 		r.changed.Wait()
 	}
+	r.ahead = bytes.Buffer{}
 }
 
 func (r *readAhead) Taken() uint64 {
