@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/prefetch"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -91,14 +92,16 @@ func cacheCost(entries []*raftpb.Entry) (bytes int64) {
 	return bytes
 }
 
-// Prefetch loads into the CPU's cache the memory that an append will need. Its result only keeps
-// the compiler from dropping the loads. See replica.Prefetch.
-func (g *Group) Prefetch() uint64 { return uint64(g.ordinal) + uint64(g.slot(g.Last()).total) }
+// Prefetch fetches what g points to, of what an append will need. See replica.Prefetch.
+func (g *Group) Prefetch() {
+	prefetch.Next(g.slots)
+	prefetch.Next(g.cached)
+}
 
-// PrefetchEntry does the same for the oldest cached entry, which is the next to be applied.
-func (g *Group) PrefetchEntry() uint64 {
-	if len(g.cached) == 0 || len(g.cached[0].Data) == 0 {
-		return 0
+// Cached returns entry i if it is in memory, and otherwise nil.
+func (g *Group) Cached(i ranges.Index) *raftpb.Entry {
+	if i <= g.uncached() || i > g.Last() {
+		return nil
 	}
-	return g.cached[0].GetIndex() + uint64(g.cached[0].Data[0])
+	return g.cached[i-g.uncached()-1]
 }

@@ -37,7 +37,7 @@ func (c *counter) send(req wire.Request, age time.Duration) (result Result) {
 
 func (c *counter) checkInvariants() {
 	ss, chained, keptBytes, longBytes := &c.sessions, 0, 0, 0
-	for id, last := range ss.latest {
+	for id, last := range ss.latest.all {
 		if ss.forgotten != 0 && last.usedAt <= ss.forgotten {
 			c.t.Fatalf("session %d was used at %v, and the range has forgotten through %v", id, last.usedAt, ss.forgotten)
 		}
@@ -184,7 +184,7 @@ func TestABusyRangeKeepsSessionsForItsRetention(t *testing.T) {
 		for id := range wire.SessionID(1000) {
 			c.send(incr(id+1, 1), 0)
 			c.pass(Timing{Elapsed: retention / 100, Retention: retention})
-			if n := len(c.sessions.latest); id >= 100 && (n < 99 || n > 125) {
+			if n := c.sessions.latest.len(); id >= 100 && (n < 99 || n > 125) {
 				t.Fatalf("%d sessions, where 100 begin within a retention of %v", n, retention)
 			}
 		}

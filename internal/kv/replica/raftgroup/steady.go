@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
+	"github.com/drover-kv/drover/internal/base/prefetch"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -237,10 +238,5 @@ func (g *Group) windowIsFull(p *peer) bool {
 // mayHandOut reports whether the next Ready has entries to apply. They wait for those before them, which bounds their memory.
 func (g *Group) mayHandOut() bool { return g.handed < g.steady.commit && g.applied == g.handed }
 
-// Prefetch loads into the CPU's cache the memory that a write will need. See replica.Prefetch.
-func (g *Group) Prefetch() (sum uint64) {
-	for i := range g.steady.peers {
-		sum += uint64(g.steady.peers[i].match) + uint64(g.steady.peers[i].unacked)
-	}
-	return sum + uint64(g.id) + uint64(g.handed)
-}
+// Prefetch fetches what g points to, of what a write will need. See replica.Prefetch.
+func (g *Group) Prefetch() { prefetch.Slice(g.steady.peers) }
