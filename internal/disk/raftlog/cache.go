@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,8 +13,8 @@ import (
 const (
 	// What a cached entry takes beyond its payload.
 	cachedEntryBytes = 128
-	// An emptied cache keeps an array this short, which saves an allocation for
-	// every entry of a range that has one in flight at a time.
+	// A cache keeps an array this short, which saves an allocation for
+	// every entry of a range that has few in flight at a time.
 	maxIdleCacheSlots = 8
 )
 
@@ -36,10 +37,10 @@ func (g *Group) Evict(through ranges.Index) {
 	}
 	g.release(g.cached[:n])
 	switch {
+	case cap(g.cached) <= maxIdleCacheSlots:
+		g.cached = slices.Delete(g.cached, 0, n)
 	case n < len(g.cached):
 		g.cached = g.cached[n:]
-	case cap(g.cached) <= maxIdleCacheSlots:
-		g.cached = g.cached[:0]
 	default:
 		g.cached = nil
 	}

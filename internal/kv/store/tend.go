@@ -143,7 +143,7 @@ func (s *Store) tend() {
 	s.watchSessions()
 	s.node.Peers.ProbeLarge(now, (*largeProbes)(s).start)
 	for _, sh := range s.shards {
-		sh.flushOutbox()
+		sh.ownDesk.flush(s)
 	}
 	own := wire.Heartbeat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
 	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.Sessions.Over, s.node.Resigning

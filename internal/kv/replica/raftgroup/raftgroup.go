@@ -36,7 +36,7 @@ import (
 type Group struct {
 	id      ranges.ReplicaID
 	raw     *raft.RawNode // Nil while the group is steady.
-	scratch *Scratch
+	scratch **Scratch
 	storage raft.Storage
 	log     Log
 
@@ -68,7 +68,7 @@ type Config struct {
 	Storage raft.Storage // Its InitialState must always be up to date.
 	Log     Log
 	Applied ranges.Index // The last entry that the caller has applied.
-	Scratch *Scratch
+	Scratch **Scratch    // The caller may point it at another between calls.
 
 	// MaxAppendBytes bounds the entries in one message, so that catching a follower up never
 	// holds the caller for long. One Ready has at most twice as much to apply.
@@ -150,7 +150,7 @@ func (g *Group) Step(m *raftpb.Message) {
 }
 
 func (g *Group) stepLocal(kind raftpb.MessageType, from uint64, entries []*raftpb.Entry) error {
-	s := g.scratch
+	s := *g.scratch
 	s.kind, s.from = kind, from
 	s.message.Type, s.message.From, s.message.Entries = &s.kind, &s.from, entries
 	err := g.raw.Step(&s.message)
@@ -171,7 +171,7 @@ func (g *Group) Ready() (rd raft.Ready) {
 	if g.IsSteady() {
 		rd.Messages = g.steadyMessages()
 	}
-	g.scratch.inReady = true
+	(*g.scratch).inReady = true
 	if !g.IsSteady() {
 		rd = g.raw.Ready()
 	} else if g.mayHandOut() {
@@ -179,7 +179,7 @@ func (g *Group) Ready() (rd raft.Ready) {
 		rd.CommittedEntries, err = g.storage.Entries(uint64(g.handed+1), uint64(g.steady.commit+1), 2*g.maxAppendBytes)
 		check(err)
 	}
-	g.scratch.inReady = false
+	(*g.scratch).inReady = false
 	g.handed += ranges.Index(len(rd.CommittedEntries))
 	for _, e := range rd.Entries {
 		if changesMembership(e) {
@@ -195,7 +195,7 @@ func (g *Group) Ready() (rd raft.Ready) {
 // InReady tells a Storage why Raft is reading entries. Within Ready they are to be applied, and
 // Storage must return them. At other times a leader wants them for a follower. Storage may then
 // answer raft.ErrCompacted rather than wait for the disk, and call ResendFrom once it has them.
-func (g *Group) InReady() bool { return g.scratch.inReady }
+func (g *Group) InReady() bool { return (*g.scratch).inReady }
 
 // IsLeader reports whether Raft leads now, which the last Ready may not have said yet.
 func (g *Group) IsLeader() bool {
@@ -246,7 +246,7 @@ func (g *Group) Propose(data []byte) error {
 		return nil
 	}
 	g.Resume()
-	s := g.scratch
+	s := *g.scratch
 	s.entry.Data, s.entries[0] = data, &s.entry
 	return g.stepLocal(raftpb.MsgProp, uint64(g.id), s.entries[:])
 }

@@ -92,7 +92,7 @@ func newCluster(t *testing.T) *cluster {
 	scratch := &Scratch{}
 	start := func(id ranges.ReplicaID) *member {
 		m := &member{MemoryStorage: raft.NewMemoryStorage(), t: t}
-		m.Group = New(Config{ID: id, Storage: m, Scratch: scratch, MaxAppendBytes: 1 << 10})
+		m.Group = New(Config{ID: id, Storage: m, Scratch: &scratch, MaxAppendBytes: 1 << 10})
 		return m
 	}
 	c := &cluster{one: start(1), two: start(2), three: start(3)}

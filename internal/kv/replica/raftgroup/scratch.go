@@ -90,14 +90,14 @@ func detach(lent *raftpb.Message) *raftpb.Message {
 // Acknowledgement returns the message with which this replica tells the leader of term that it has
 // the entries through index. It lasts until Scratch.Reuse.
 func (g *Group) Acknowledgement(leader ranges.ReplicaID, term ranges.Term, index ranges.Index) *raftpb.Message {
-	m := g.scratch.lend(raftpb.MsgAppResp, g.id, leader, term)
+	m := (*g.scratch).lend(raftpb.MsgAppResp, g.id, leader, term)
 	m.index = uint64(index)
 	return &m.Message
 }
 
 // Heartbeat returns a leader's heartbeat, which lasts until Scratch.Reuse.
 func (g *Group) Heartbeat(to ranges.ReplicaID, term ranges.Term, commit ranges.Index) *raftpb.Message {
-	m := g.scratch.lend(raftpb.MsgHeartbeat, g.id, to, term)
+	m := (*g.scratch).lend(raftpb.MsgHeartbeat, g.id, to, term)
 	m.commit = uint64(commit)
 	return &m.Message
 }

@@ -113,9 +113,9 @@ func (g *Group) steadyPropose(data []byte) {
 	s := &g.steady
 	e := &ownEntry{term: uint64(s.term), index: uint64(s.last + 1)}
 	e.Term, e.Index, e.Data = &e.term, &e.index, bytes.Clone(data)
-	g.scratch.entries[0] = &e.Entry
-	g.record(s.commit, g.scratch.entries[:])
-	g.scratch.entries[0] = nil
+	(*g.scratch).entries[0] = &e.Entry
+	g.record(s.commit, (*g.scratch).entries[:])
+	(*g.scratch).entries[0] = nil
 	s.owesAck, s.pending = s.last, true
 }
 
@@ -182,12 +182,12 @@ func majorityHas(peers []peer) (index ranges.Index) {
 
 // steadyMessages returns what there is to send, in the Scratch's memory.
 func (g *Group) steadyMessages() []*raftpb.Message {
-	s, list := &g.steady, g.scratch.list()
+	s, list := &g.steady, (*g.scratch).list()
 	if s.owesAck != 0 {
 		list = append(list, g.Acknowledgement(s.leader, s.term, s.owesAck))
 	}
 	if s.owesPulse {
-		list = append(list, &g.scratch.lend(raftpb.MsgHeartbeatResp, g.id, s.leader, s.term).Message)
+		list = append(list, &(*g.scratch).lend(raftpb.MsgHeartbeatResp, g.id, s.leader, s.term).Message)
 	}
 	if s.pending {
 		var read []*raftpb.Entry // Most often all followers lack the same.
@@ -198,7 +198,7 @@ func (g *Group) steadyMessages() []*raftpb.Message {
 		}
 	}
 	s.owesAck, s.owesPulse, s.pending = 0, false, false
-	return g.scratch.keep(list)
+	return (*g.scratch).keep(list)
 }
 
 // appendsFor adds to list as many appends as p may have. read is the entries that were last read from Storage.
@@ -216,7 +216,7 @@ func (g *Group) appendsFor(p *peer, read *[]*raftpb.Entry, list []*raftpb.Messag
 		if isCompacted(err) {
 			break
 		}
-		m := g.scratch.lend(raftpb.MsgApp, g.id, p.id, s.term)
+		m := (*g.scratch).lend(raftpb.MsgApp, g.id, p.id, s.term)
 		m.index, m.logTerm, m.commit, m.Entries = uint64(p.next-1), term, uint64(s.commit), entries
 		list, p.told = append(list, &m.Message), s.commit
 		if p.probing {

@@ -24,7 +24,7 @@ type settler struct {
 
 func newSettler(t *testing.T, id ranges.ReplicaID, conf *raftpb.ConfState) *settler {
 	s := &settler{member: member{MemoryStorage: raft.NewMemoryStorage(), t: t}, conf: conf, hard: &raftpb.HardState{}}
-	s.Group = New(Config{ID: id, Storage: s, Log: s, Scratch: &Scratch{}, MaxAppendBytes: 64})
+	s.Group = New(Config{ID: id, Storage: s, Log: s, Scratch: new(&Scratch{}), MaxAppendBytes: 64})
 	return s
 }
 
@@ -63,7 +63,7 @@ func (s *settler) drain() (out []*raftpb.Message) {
 		for _, m := range rd.Messages {
 			send(m)
 		}
-		s.scratch.Reuse()
+		(*s.scratch).Reuse()
 	}
 	return out
 }
