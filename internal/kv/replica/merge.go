@@ -72,7 +72,7 @@ func (h *mergeHost) merger() *merge.Merger {
 
 // holds reports whether a leader must serve nothing. Calls wait in its queues meanwhile.
 func (h *mergeHost) holds() bool {
-	return h.lead.merger.Holds() || h.State.Frozen() && !mutant.On("frozen-range-serves")
+	return h.lead.Changing() && h.lead.merger.Holds() || h.State.Frozen() && !mutant.On("frozen-range-serves")
 }
 
 // drive comes after a leader has served its queues.
@@ -85,6 +85,7 @@ func (h *mergeHost) drive() {
 // take takes a wire.Merge from the queue of writes.
 func (h *mergeHost) take(c call) {
 	h.merger().Take(c.req, func(resp wire.Response) { h.calls.answer(c, resp) })
+	(*Replica)(h).Wake()
 }
 
 // apply applies a command of statemachine.State.Reshape.

@@ -12,6 +12,7 @@ type timer struct {
 	advancing bool
 	deadline  clock.Time // The earliest that was asked for since the last Advance began.
 	alarm     clock.Time // When the host will next call Ring.
+	calmUntil clock.Time // The first deadline of the duties that a calm leader leaves out, or zero. See calm.go.
 }
 
 // alarm is a replica's view.Timer.
@@ -20,8 +21,14 @@ type alarm Replica
 func (a *alarm) Now() clock.Time       { return a.env.Now() }
 func (a *alarm) Due(t clock.Time) bool { return (*Replica)(a).due(t) }
 
-// Wake has Advance called soon.
+// Wake has Advance called soon, with all its duties.
 func (r *Replica) Wake() {
+	r.timer.calmUntil = 0
+	r.stir()
+}
+
+// stir is Wake for what leaves a leader calm.
+func (r *Replica) stir() {
 	if !r.timer.scheduled {
 		r.timer.scheduled = true
 		r.env.Schedule(r)
@@ -35,6 +42,7 @@ func (r *Replica) due(t clock.Time) bool {
 	}
 	r.timer.deadline = min(r.timer.deadline, t)
 	if !r.timer.advancing {
+		r.timer.calmUntil = min(r.timer.calmUntil, t)
 		r.setAlarm()
 	}
 	return false

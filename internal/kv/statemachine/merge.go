@@ -141,6 +141,8 @@ func readEdges(r *codec.Reader) *Edges {
 	return e
 }
 
+func (e *Edges) freeze() bool { return e.Freeze.Left != 0 || e.Successor != nil }
+
 // Edges returns the range's.
 func (s *State) Edges() Edges {
 	if s.edges == nil {
@@ -151,7 +153,7 @@ func (s *State) Edges() Edges {
 
 // SetEdges is for a state whose Records have yet to be stored.
 func (s *State) SetEdges(e Edges) {
-	s.edges = nil
+	s.edges, s.frozen = nil, e.freeze()
 	if e != (Edges{}) {
 		s.edges = &e
 	}
@@ -169,7 +171,7 @@ func (s *State) saveEdges(e Edges, b *engine.Batch) {
 
 // Frozen reports whether the range must serve nothing, for now or for ever.
 func (s *State) Frozen() bool {
-	return s.edges != nil && (s.edges.Freeze.Left != 0 || s.edges.Successor != nil)
+	return s.frozen
 }
 
 // splitEdges returns the EndEra of each boundary that a split makes, and gives it to s. The last part gets the one that s had.

@@ -1,7 +1,10 @@
 package fitness
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
@@ -93,5 +96,55 @@ func TestALeaderWithRoomNamesTheFullNodes(t *testing.T) {
 	r := viewtest.New(t, viewtest.Voters(), full, full)
 	if j := NewJudge(&r.Leader, snapshotFor(0)); j.FullNodes() != "n2, n3" {
 		t.Errorf("it names %q", j.FullNodes())
+	}
+}
+
+// Two judges see the same history. One is reviewed at every step, and the other only if not all is well.
+func TestAllWellPutsOffNoVerdict(t *testing.T) {
+	var spared, unwell int
+	for seed := range uint64(300) {
+		random, r := rand.New(rand.NewPCG(seed, 0)), viewtest.New(t, viewtest.Voters(), well, []wire.Heartbeat{well, well, full, stalled}[seed%4])
+		always, calm := NewJudge(&r.Leader, snapshotFor(0)), NewJudge(&r.Leader, snapshotFor(0))
+		acks, applies := [2]float64{1, 1}, [2]float64{1, 1}
+		for step := range 400 {
+			r.Wait(time.Duration(random.Int64N(int64(view.LostAfter / 2))))
+			if random.IntN(4) == 0 {
+				r.Append(1)
+				always.Proposed()
+				calm.Proposed()
+			}
+			for i := range r.Followers {
+				if random.IntN(100) == 0 {
+					acks[i], applies[i] = float64(random.IntN(3))/2, float64(random.IntN(2))
+				}
+				if f := &r.Followers[i]; random.Float64() < acks[i] {
+					f.Match = min(f.Match+1, r.Last)
+					if random.Float64() < applies[i] {
+						f.Applied = min(f.Match, r.Commit)
+					}
+					r.Commit = max(r.Commit, f.Match)
+					r.State.Applied = r.Commit
+					always.Heard(f, false)
+					calm.Heard(f, false)
+				}
+			}
+			changed, _ := always.Review()
+			quorum, _ := always.HasQuorum()
+			if !calm.AllWell() {
+				unwell++
+				calm.Review()
+				calm.HasQuorum()
+			} else if changed || !quorum || always.Ignored() {
+				t.Fatalf("seed %d, step %d: all seems well, but a verdict has changed: %v, and there is a quorum: %v", seed, step, changed, quorum)
+			} else {
+				spared++
+			}
+			if !slices.Equal(always.Verdicts(), calm.Verdicts()) || always.Commits() != calm.Commits() {
+				t.Fatalf("seed %d, step %d: the verdicts are %v and %v, want %v and %v", seed, step, calm.Verdicts(), calm.Commits(), always.Verdicts(), always.Commits())
+			}
+		}
+	}
+	if spared < 10_000 || unwell < 10_000 {
+		t.Errorf("all was well %d times, and not %d times", spared, unwell)
 	}
 }

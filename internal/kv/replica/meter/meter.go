@@ -52,6 +52,9 @@ func (m *Meter) wake(now clock.Time, traffic *Traffic) {
 
 func (m *Meter) idle() bool { return m.since == 0 }
 
+// Running reports whether a period is under way, whose end will have the replica advance.
+func (m *Meter) Running() bool { return !m.idle() }
+
 func (m *Meter) periodEnd() clock.Time { return m.since.Add(Period) }
 
 // endPeriod updates the rates, and starts the next period unless they have fallen

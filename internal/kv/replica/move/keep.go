@@ -39,17 +39,21 @@ func (m *Mover) Unneeded() ranges.Index {
 
 // EndCopies keeps no more for the receivers of unpaced snapshots that have caught up since.
 func (m *Mover) EndCopies() {
-	catchesUp := func(c copying) bool { return c.unpaced && c.arrived }
-	if !slices.ContainsFunc(m.copies, catchesUp) {
+	if !m.TimesCopies() {
 		return
 	}
 	m.timeFollowers(m.Now())
 	for i, c := range m.copies {
-		if catchesUp(c) && c.laps.prompt >= promptLaps {
+		if c.catchesUp() && c.laps.prompt >= promptLaps {
 			m.copies[i].attempt = attempt{}
 		}
 	}
 }
+
+// TimesCopies reports whether EndCopies has any to look at.
+func (m *Mover) TimesCopies() bool { return slices.ContainsFunc(m.copies, copying.catchesUp) }
+
+func (c copying) catchesUp() bool { return c.unpaced && c.arrived }
 
 // leftBehind reports whether the log has dropped entries that f's copy needs.
 func (m *Mover) leftBehind(f *view.Follower) bool {
