@@ -10,13 +10,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-const (
-	// What a cached entry takes beyond its payload.
-	cachedEntryBytes = 128
-	// A cache keeps an array this short, which saves an allocation for
-	// every entry of a range that has few in flight at a time.
-	maxIdleCacheSlots = 8
-)
+// What a cached entry takes beyond its payload.
+const cachedEntryBytes = 128
 
 // The cache holds each group's newest entries until the group's owner evicts them. If it
 // outgrows Options.CacheBytes first, the groups that entered it earliest lose all of theirs.
@@ -37,7 +32,7 @@ func (g *Group) Evict(through ranges.Index) {
 	}
 	g.release(g.cached[:n])
 	switch {
-	case cap(g.cached) <= maxIdleCacheSlots:
+	case cap(g.cached) <= len(g.fewCached):
 		g.cached = slices.Delete(g.cached, 0, n)
 	case n < len(g.cached):
 		g.cached = g.cached[n:]
@@ -64,7 +59,13 @@ func (g *Group) release(entries []*raftpb.Entry) {
 // cache takes in the entries that were just appended.
 func (g *Group) cache(entries []*raftpb.Entry) {
 	c := &g.log.cache
+	if g.cached == nil {
+		g.cached = g.fewCached[:0]
+	}
 	g.cached = append(g.cached, entries...)
+	if len(g.cached) > len(g.fewCached) {
+		clear(g.fewCached[:])
+	}
 	c.bytes.Add(cacheCost(entries))
 	if !g.queued {
 		g.log.mu.Lock()
@@ -96,7 +97,6 @@ func cacheCost(entries []*raftpb.Entry) (bytes int64) {
 // Prefetch fetches what g points to, of what an append will need. See replica.Prefetch.
 func (g *Group) Prefetch() {
 	prefetch.Next(g.slots)
-	prefetch.Next(g.cached)
 }
 
 // Cached returns entry i if it is in memory, and otherwise nil.

@@ -41,6 +41,7 @@ type Group struct {
 	truncatedTotal int64
 	slots          []slot
 	cached         []*raftpb.Entry
+	fewCached      [3]*raftpb.Entry // Its array while it fits, which spares a miss of the processor's cache.
 	lost           []ranges.Index
 	gathered       *gathered // Nil unless it is about to be relocated.
 	recall         *Recall   // Nil except during its Try.

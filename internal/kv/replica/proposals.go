@@ -38,7 +38,8 @@ type proposal struct {
 // The simulator checks it, by ending each write's interval at its deadline.
 type proposals struct {
 	*view.Leader
-	waiting []proposal // In order of index, so only the first can be the next to apply.
+	waiting []proposal  // In order of index, so only the first can be the next to apply.
+	few     [1]proposal // Its array while it fits.
 
 	givenUp         ranges.Index    // The last entry that has left waiting before it was applied.
 	givenUpEarliest liveness.Judged // No later than the deadlines of those, until it is applied.
@@ -160,7 +161,7 @@ func (ps *proposals) add(index ranges.Index, agreed clock.Time, calls []call) {
 	for i := len(ps.waiting) - 1; i >= 0 && ps.waiting[i].earliest > p.earliest; i-- {
 		ps.waiting[i].earliest = p.earliest
 	}
-	ps.waiting = append(ps.waiting, p)
+	ps.waiting = appendWithin(ps.few[:], ps.waiting, p)
 	ps.Due(ps.waiting[0].giveUpAt)
 }
 

@@ -44,8 +44,9 @@ type Group struct {
 	lastChange      ranges.Index // No change of membership is later in the log.
 	maxAppendBytes  uint64
 
-	unsent []*raftpb.Message // For the next Ready. They were made while the group was steady.
-	steady steady
+	unsent   []*raftpb.Message // For the next Ready. They were made while the group was steady.
+	steady   steady
+	fewPeers [ranges.Copies]peer // The array of its peers, if they fit.
 }
 
 // What a follower may have been sent, and not have acknowledged.

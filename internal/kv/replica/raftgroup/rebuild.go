@@ -28,7 +28,7 @@ func (g *Group) Settle() {
 		if _, conf := g.stored(); len(conf.VotersOutgoing) > 0 || !g.isOfTerm(s.commit, s.term) {
 			return
 		}
-		s.peers = make([]peer, 0, ranges.Copies)
+		s.peers = g.fewPeers[:0]
 		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { s.peers = append(s.peers, peerOf(id, p)) })
 		if majorityHas(s.peers) < s.commit {
 			return // Other voters committed it, before a move.

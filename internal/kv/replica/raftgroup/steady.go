@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/mutant"
-	"github.com/drover-kv/drover/internal/base/prefetch"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -237,6 +236,3 @@ func (g *Group) windowIsFull(p *peer) bool {
 
 // mayHandOut reports whether the next Ready has entries to apply. They wait for those before them, which bounds their memory.
 func (g *Group) mayHandOut() bool { return g.handed < g.steady.commit && g.applied == g.handed }
-
-// Prefetch fetches what g points to, of what a write will need. See replica.Prefetch.
-func (g *Group) Prefetch() { prefetch.Slice(g.steady.peers) }
