@@ -117,8 +117,10 @@ type Log struct {
 	burstLeft  int           // For how many more frames those may be large.
 	buffers    batchBuffers
 
-	relocation     *Group  // Indexes the entries copied so far by the relocation that is under way, if any.
-	gather         *Gather // The last, until Reclaim has no more use for it.
+	relocation     *Group         // Indexes the entries copied so far by the relocation that is under way, if any.
+	gather         *Gather        // The last, until Reclaim has no more use for it.
+	foresee        func([]*Group) // See Foresee.
+	foreseen       [16]*Group
 	damage         damage
 	scrubbed       Position // Where the next Scrub begins.
 	scrubbedFiller filler   // The last of this pass.

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/prefetch"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -67,6 +68,7 @@ func (l *Log) Reclaim(allow Truncator) Reclaimed {
 			l.releaseOldest()
 			continue
 		}
+		l.lookAhead(oldest.writers)
 		g := l.groups[oldest.writers[0]]
 		held, flushHelps := l.truncateOldest(g, allow)
 		if !held {
@@ -87,6 +89,26 @@ func (l *Log) Reclaim(allow Truncator) Reclaimed {
 	}
 	l.dropGathered()
 	return Reclaimed{}
+}
+
+// Foresee has Reclaim tell f of the groups that it will soon pass to its Truncator, for prefetching. f must not keep the slice.
+func (l *Log) Foresee(f func([]*Group)) { l.foresee = f }
+
+// lookAhead prefetches the next groups that Reclaim will visit, once in so many visits. Nearly all write to every segment.
+func (l *Log) lookAhead(writers []uint32) {
+	if len(writers)%len(l.foreseen) != 0 {
+		return
+	}
+	for i := range l.foreseen {
+		l.foreseen[i] = l.groups[writers[i]]
+		prefetch.Of(l.foreseen[i])
+	}
+	for _, g := range l.foreseen {
+		prefetch.Slice(g.slots[:min(len(g.slots), 4)])
+	}
+	if l.foresee != nil {
+		l.foresee(l.foreseen[:])
+	}
 }
 
 // LimitBytes returns the size beyond which the log keeps nothing for the sake of other replicas.
@@ -112,7 +134,11 @@ func (l *Log) overdue() bool {
 // whether g still needs that segment, for entries or for its state.
 func (l *Log) truncateOldest(g *Group, allow Truncator) (held, flushHelps bool) {
 	end := l.segments[1].start
-	if n := sort.Search(len(g.slots), func(i int) bool { return g.slots[i].at >= end }); n > 0 {
+	bound := 1 // Most groups have few entries there, and each far slot is a miss of the processor's cache.
+	for bound < len(g.slots) && g.slots[bound-1].at < end {
+		bound *= 2
+	}
+	if n := sort.Search(min(bound, len(g.slots)), func(i int) bool { return g.slots[i].at >= end }); n > 0 {
 		needed := g.truncated + ranges.Index(n)
 		allowed, flushHelps := allow(g, false)
 		g.Truncate(min(needed, allowed))

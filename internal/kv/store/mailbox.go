@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/prefetch"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -84,12 +85,18 @@ func (b *mailbox) addMessage(from ranges.NodeID, m *wire.Message) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if isAnswer(m) {
-		b.mail.answers = append(b.mail.answers, envelope{from, *m})
+		b.mail.answers = addEnvelope(b.mail.answers, from, m)
 		b.others.Add(1)
 	} else {
-		b.mail.appends = append(b.mail.appends, envelope{from, *m})
+		b.mail.appends = addEnvelope(b.mail.appends, from, m)
 		b.appends.Add(1)
 	}
+}
+
+func addEnvelope(list []envelope, from ranges.NodeID, m *wire.Message) []envelope {
+	list = append(list, envelope{from, *m})
+	prefetch.Slice(list[len(list):min(len(list)+1, cap(list))])
+	return list
 }
 
 // collect exchanges the box's mail for into, which must be finished, so that neither side allocates. But while into
