@@ -22,6 +22,7 @@ Written by `go run ./tools/journal`.
 - [How the simulator checks a write that is logged after its deadline](decisions/checking-late-writes.md)
 - [One rule for when a client sends](decisions/client-sending.md)
 - [The client and the transport](decisions/client.md)
+- [Every visit to a replica is cold](decisions/cold-replicas.md)
 - [Redis collections as counted trees of ordinary keys](decisions/collections.md)
 - [Flushes and compactions are paced by their keys too](decisions/compactions-by-keys.md)
 - [Conditional writes are decided by the leader](decisions/conditional-writes.md)
