@@ -159,7 +159,7 @@ func New(limit int64) *Index { return &Index{limit: limit} }
 
 // locate returns the position of the page that covers key, or else of the next page.
 func (x *Index) locate(space uint32, key []byte) (i int, covered bool) {
-	i = x.after(space, key)
+	i = after(x.pages, space, key)
 	if i > 0 && x.pages[i-1].space == space && x.pages[i-1].page.endsAfter(key) {
 		return i - 1, true
 	}
@@ -167,16 +167,17 @@ func (x *Index) locate(space uint32, key []byte) (i int, covered bool) {
 }
 
 // after returns the position of the first page that starts after key.
-func (x *Index) after(space uint32, key []byte) int {
+func after(pages []entry, space uint32, key []byte) int {
 	h := headOf(key)
-	return sort.Search(len(x.pages), func(i int) bool {
-		e := &x.pages[i]
-		if e.space != space {
-			return e.space > space
-		}
-		order := bytes.Compare(e.head[:], h[:])
-		return order > 0 || (order == 0 && e.start > string(key))
-	})
+	return sort.Search(len(pages), func(i int) bool { return pages[i].startsAfter(space, &h, key) })
+}
+
+func (e *entry) startsAfter(space uint32, h *head, key []byte) bool {
+	if e.space != space {
+		return e.space > space
+	}
+	order := bytes.Compare(e.head[:], h[:])
+	return order > 0 || (order == 0 && e.start > string(key))
 }
 
 // Find returns the page that covers key, or nil.

@@ -1,6 +1,8 @@
 package keyindex
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -140,6 +142,7 @@ func TestWritesThatAreNotedTogetherLeaveNoStalePlace(t *testing.T) {
 			exists[space][i], places[space][i] = rng.IntN(4) > 0, 0
 			writes = append(writes, Write{uint32(space), []byte(nth(i)), exists[space][i]})
 		}
+		slices.SortFunc(writes, func(a, b Write) int { return cmp.Or(cmp.Compare(a.Space, b.Space), bytes.Compare(a.Key, b.Key)) })
 		x.NoteAll(writes)
 		checkInvariant(t, x)
 		for n := range 400 {

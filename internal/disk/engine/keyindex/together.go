@@ -16,7 +16,7 @@ type Write struct {
 // Together is how many writes NoteAll takes.
 const Together = 64
 
-// NoteAll is Note for writes of different keys.
+// NoteAll is Note for writes of different keys, in order of space and key.
 //
 // A search of a page that has not been used lately is a dozen misses in the processor's cache, each of
 // which depends on the one before. Here all searches take each step together, so those waits overlap.
@@ -56,8 +56,9 @@ type search struct {
 // beginSearches appends one for each write that a page covers.
 func (x *Index) beginSearches(writes []Write, searches []search) []search {
 	x.mu.RLock()
-	for i := range writes {
-		if at := x.after(writes[i].Space, writes[i].Key); at > 0 && x.pages[at-1].space == writes[i].Space {
+	for i, at := 0, 0; i < len(writes); i++ {
+		at += soonAfter(x.pages[at:], writes[i].Space, writes[i].Key)
+		if at > 0 && x.pages[at-1].space == writes[i].Space {
 			searches = append(searches, search{Write: &writes[i], page: x.pages[at-1].page})
 		}
 	}
@@ -78,6 +79,17 @@ func (x *Index) beginSearches(writes []Write, searches []search) []search {
 		}
 	}
 	return covered
+}
+
+// soonAfter is after for a key that is probably in one of the first few pages.
+func soonAfter(pages []entry, space uint32, key []byte) (passed int) {
+	h := headOf(key)
+	for step := 1; ; step *= 2 {
+		if last := passed + step - 1; last >= len(pages) || pages[last].startsAfter(space, &h, key) {
+			return passed + after(pages[passed:min(last, len(pages))], space, key)
+		}
+		passed += step
+	}
 }
 
 // advance takes searches to their ends.
