@@ -84,10 +84,12 @@ func (q *warmer) end(w *warming) {
 	}
 }
 
-// mayWarm reports whether the row cache has room, or could hold about all that the node leads. In that
-// case what fills it is mostly rows that the node follows, or that have been replaced.
+// mayWarm reports whether the row cache has room, or rows to spare, or could hold about all that the node leads. In that
+// case what fills it is mostly rows that have been replaced, or that were led before they were listed.
 func (db *DB) mayWarm() bool {
-	return !db.rows.Full() || db.Health().LiveBytes/ranges.Copies < db.opts.RowCacheBytes*5/4 // The files hold dead values too.
+	const leastSpareShare = 32 // A little is always left, in places of sizes that few rows have.
+	size := db.opts.RowCacheBytes
+	return !db.rows.Full() || db.Health().LiveBytes/ranges.Copies < size*5/4 || db.rows.SpareBytes() > size/leastSpareShare // The files hold dead values too.
 }
 
 func (db *DB) warmSpans() {

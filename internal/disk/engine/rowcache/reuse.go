@@ -61,6 +61,7 @@ func (s *stripe) offer(at uint64, row []byte, why use) {
 	}
 	setLink(row, earlierAt, list.last)
 	list.last = self
+	s.offered += field(row, roomAt)
 }
 
 // withdraw takes a place out of its list, if it is in one.
@@ -81,6 +82,7 @@ func (s *stripe) withdraw(row []byte) {
 		setLink(s.linked(later), earlierAt, earlier)
 	}
 	row[useAt] = byte(taken)
+	s.offered -= field(row, roomAt)
 }
 
 // vacate forgets p's row, and offers its place.
@@ -109,4 +111,15 @@ func (s *stripe) reuse(why use, size int) (at uint64, room []byte) {
 		return at, row[:field(row, roomAt)]
 	}
 	return 0, nil
+}
+
+// SpareBytes returns how much rows that are Wanted could take from others that are not, and from holes.
+func (c *Cache) SpareBytes() (bytes int64) {
+	for i := range c.stripes {
+		s := &c.stripes[i]
+		s.mu.Lock()
+		bytes += int64(s.offered)
+		s.mu.Unlock()
+	}
+	return bytes
 }

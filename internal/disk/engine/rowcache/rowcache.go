@@ -103,6 +103,7 @@ type stripe struct {
 	head     uint64        // Starts a lap and a grain in, so that the zero slot is overwritten.
 	tail     uint64        // The oldest row that has been neither rescued nor given up.
 	reusable reusable
+	offered  int      // The room of all those places.
 	_        [64]byte // Keeps the stripes' locks on cache lines of their own.
 }
 
@@ -150,7 +151,7 @@ func (c *Cache) Resize(stripe int, size int64) {
 func (s *stripe) rewind(lap uint64) {
 	clear(s.index)
 	s.lap.Store(lap)
-	s.head, s.tail, s.reusable = lap+grain, lap+grain, reusable{}
+	s.head, s.tail, s.reusable, s.offered = lap+grain, lap+grain, reusable{}, 0
 }
 
 // Close frees the memory.

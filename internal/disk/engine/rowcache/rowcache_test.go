@@ -80,7 +80,7 @@ func checkInvariant(t *testing.T, c *Cache) {
 // checkLists walks the ring from its tail, and requires that the lists have just the places that say so.
 func checkLists(t *testing.T, s *stripe) {
 	t.Helper()
-	lap, offered := s.lap.Load(), map[link]bool{}
+	lap, offered, bytes := s.lap.Load(), map[link]bool{}, 0
 	for at := s.tail; at < s.head; {
 		row := s.ring[at%lap : lap]
 		if field(row, roomAt) == 0 {
@@ -89,6 +89,7 @@ func checkLists(t *testing.T, s *stripe) {
 		}
 		if use(row[useAt]) != taken {
 			offered[link(at%lap/grain+1)] = true
+			bytes += field(row, roomAt)
 		}
 		at += uint64(field(row, roomAt))
 	}
@@ -103,8 +104,8 @@ func checkLists(t *testing.T, s *stripe) {
 			}
 		}
 	}
-	if len(offered) > 0 {
-		t.Fatalf("%d places are in no list", len(offered))
+	if len(offered) > 0 || bytes != s.offered {
+		t.Fatalf("%d places are in no list, and %d bytes are counted as %d", len(offered), bytes, s.offered)
 	}
 }
 
