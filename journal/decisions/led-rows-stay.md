@@ -36,6 +36,7 @@ Figures are CPU time on a crowded machine, one run each, unless they say otherwi
 1. **A new row takes the place of a spare one** (`rowcache/reuse.go`). Rows that are followed, or no longer led, are in lists by size, as holes were. The ring turns only when none fits.
    `BenchmarkHeir` missed **0.41% of its reads, from 4.05%,** of which 0.14 are large values. A row's header grows by 9 bytes, which is 0.9% of the cache at 1 KB.
 2. **A commit's writes search the key index together** (`keyindex/together.go`). `BenchmarkNote` took 0.80 and 0.96 µs a write, from 1.86 and 3.29.
+   The writes are in order, so each search for a page now begins at the last one: 0.30 to 0.34, from 1.23 to 1.34, in three runs at a quieter time.
 3. **Warming reads file by file** (`warmrows.go`). It gathers the keys of up to 8 MB, sorts them by their places, and reads extents. Rows are prefetched sixteen at a time.
    A range of 2.5 MB took 54 reads of files, from 158, and a trade of leaders 10.0 ms, from 16.4 and 19.7. The pace follows the cost, so a cold node took 39 to 44 leaders a second, from 32.
    - The old way tried each page by its places, and gave up after eight searches. A value of under 256 bytes has no place, and the workload has twenty in a page. So every page paid for eight searches *and* an iterator.
@@ -45,6 +46,18 @@ Figures are CPU time on a crowded machine, one run each, unless they say otherwi
      And giving up the waiting rows once a whole layer had passed unseen lost nine tenths of them in the test with slow reads. The key index now vouches for those.
 
    `TestWarmingNeverCachesAStaleRow` commits random writes during each read of a file. It caught each of three planted omissions in four or five runs of five.
+4. **A large store warms while its cache has rows to spare.** Warming stopped once the files held 15/4 of the cache, which is 18.1 GB on a reference node, dead values included. Cloud nodes had reached 17.7.
+   Such a node took its leaders cold, and called them warm. It showed when `BenchmarkHeir` was run with 300 ranges, whose files pass that bound half way: 3.4% of reads missed in spite of 1 to 3.
+   The lists know how much is spare. With a bound of an eighth of the cache 0.72% missed, and with a thirty-second **0.38%.** Warming then displaces only such rows, however large the store is.
+5. **Leaders decide [behind unapplied entries](conditional-writes.md#later-deciding-behind-unapplied-entries),** which spares followers most of their reads.
+
+On an idle machine, in turns, three times each, with 300 ranges:
+
+| | With 2 | With 1 to 3 |
+|---|---|---|
+| Reads that miss, % | 6.46, 6.47, 6.43 | 3.47, 3.46, 3.45 (see 4) |
+| A trade of leaders, ms of CPU | 8.6, 7.1, 8.9 | 5.9, 5.8, 6.4 |
+| A leader of a cold node, ms of CPU | 10.6, 10.1, 12.3 | 7.1, 7.7, 7.8 |
 
 ## What was not built
 | Option | Why not |
