@@ -11,7 +11,7 @@ The number that opens it is first put into the record of whole restores. So `--d
 The record says when the opening begins, and nothing is loaded after that.
 
 **Fix for `--add`.** Its target is in use, and stays open. Each batch of up to 512 keys commits with a receipt, on the condition that this is absent, so no later try writes them again. The receipts are deleted at the end.
-`--add` leaves out every key that exists, so it restores transactions in part by its very meaning. The manual says so.
+A client can still see some batches before others, which is [an open bug](restore-with-add-shows-parts.md).
 
 | Rejected | Why |
 |---|---|

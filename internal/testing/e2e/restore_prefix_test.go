@@ -23,6 +23,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 	"github.com/drover-kv/drover/internal/testing/release"
@@ -285,6 +286,24 @@ func TestARestoreOfAPrefixShowsNoPartOfATransaction(t *testing.T) {
 	restore.succeeds(t)
 	db.says("2", "exists", "undo/list", "undo/text")
 	db.says("OK", "set", "undo/text", "newer")
+}
+
+func TestARestoreWithAddShowsNoPartOfATransaction(t *testing.T) {
+	needsCores(t, 2)
+	if knownbug.Expect(t, "restore-with-add-shows-parts", "a client sees half") {
+		return
+	}
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	db := c.port(c.Node(0))
+	c.lists().set("s/list", elements("old"))
+	db.says("1", "eval", "redis.call('lset', 's/list', 0, 'new') redis.call('set', 's/text', 'new') return 1", 0)
+	c.run("backup", "--to", s3URL)
+	held, _ := holdLoads(t, server, 1)
+	c.inBackground("restore", "--from", s3URL, "--prefix", "s/", "--into", "undo/", "--add").await(t, held)
+	if db.Exists(testContext(t), "undo/list", "undo/text").Val() == 1 {
+		t.Error("a client sees half of what one script wrote")
+	}
 }
 
 // Clients may have come to some ranges, so it loads nothing again.
