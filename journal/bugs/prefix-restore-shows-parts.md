@@ -21,6 +21,7 @@ A client can still see some batches before others, which is [an open bug](restor
 
 **Cost.** An empty target cannot be used until the restore has ended or is dismissed, also if its command dies. Each restore leaves two boundaries for a day. It waits for cluster version 0.6.0.
 With `--add`, keys are locked for the time of their batch's commit, and a node that sees a receipt begins to look for garbage, as it does at a page.
+300,000 keys of 200 bytes took 3.4, 5.1 and 4.6 s into an empty target, where they had taken 3.5, 3.6 and 4.6. With `--add` it was 3.6, 5.1 and 4.8 s against 4.2, 5.3 and 5.1. That is three nodes on three cores of a crowded machine.
 
 **Tests.** `TestARestoreOfAPrefixShowsNoPartOfATransaction` and `TestAPartThatIsLoadedTwiceRevivesNoKey` failed before. `TestARestoreOfAPrefixThatIsInterruptedAsItOpensRevivesNoKey` has the last step.
 Three older tests wrote to the target of an interrupted restore. Two now demand that this is refused, and the third leaves it to its half with `--add`.

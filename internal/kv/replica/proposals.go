@@ -104,15 +104,17 @@ func (ps *proposals) lacksWitness(c *call, l *lease, host Host) (mark clock.Time
 			ps.overdueFrom.Store(0)
 			ps.diverts, ps.divertedAt = true, ps.Peers.Mark()
 		}
-		mark = ps.divertedAt
+		mark, lacks = ps.divertedAt, true
 	}
 	if ps.loggedRead != 0 && l != nil && l.Confirmed(ps.loggedRead-1) {
 		ps.loggedRead = 0
 	} else if ps.loggedRead != 0 && c.req.Op != wire.Commit && !c.has(statemachine.OnlyReads) { // No follower's clock has been asked for that read.
-		mark = max(mark, ps.loggedRead-1)
+		mark, lacks = max(mark, ps.loggedRead-1), true
 	}
-	mark = max(mark, c.mark) // A trial: every write waits for a witness.
-	return mark, l == nil || !l.Confirmed(mark)
+	if c.has(statemachine.CommitsElsewhere) && !mutant.On("decide-needs-no-witness") { // Nor has this leader's been for reads of those ranges.
+		mark, lacks = max(mark, c.mark), true
+	}
+	return mark, lacks && (l == nil || !l.Confirmed(mark))
 }
 
 // noteRead must follow the admission of each call to the log.
