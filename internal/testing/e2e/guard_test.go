@@ -132,7 +132,7 @@ func TestOlderDataWithAMarkIsKeptAndNamed(t *testing.T) {
 	keeps(u.cluster)
 
 	c := u.another(localcluster.Options{Nodes: 1, Dir: localtest.MemoryDir(t)})
-	for _, how := range [][]string{nil, {"--prefix", "old/"}} {
+	for _, how := range [][]string{nil, {"--prefix", "old/"}, {"--prefix", "old/", "--add"}} {
 		out, err := c.runWith(u.current, append([]string{"restore", "--from", dir}, how...)...)
 		check(t, err)
 		names(out)
