@@ -41,3 +41,17 @@ a message and a fallback of its own, and it would make a slow node send its whol
 
 *Our wrong guess* was that sparing leaders would spare anybody. Every old node leads a third of its replicas, so the work lands on the same nodes either way. Followers would matter where a
 leader is in another zone than the receiver and traffic between zones is dear. That was not built.
+
+## Having the new leader send
+In a large cluster all three replicas of a range move, one after another, and whoever leads sends. The leader's turn comes at random, so old nodes send two thirds of the bytes.
+If it always went first they would send one third, just when they are busiest. Two ways were tried in the planner's model, 24 → 40 nodes with 17,520 ranges, each acting only while the target used less CPU than the source.
+They are the commits "Try preferring ranges whose leader moves first" and "Try moving a chosen range's leader first".
+
+| | Old nodes' part of the first quarter's snapshots | Changes of leader ÷ the least | Most leaders that a node had beyond a third of its replicas |
+|---|---|---|---|
+| As it is | 0.65 to 0.67 | 1.01 | 4 to 24 |
+| Prefer such ranges, weakly | 0.47 to 0.64 | 1.02 | 20 to 30 |
+| Prefer them to all else | 0.42 | 1.07 | 88 to 131 |
+| Choose as before, and put the leader's move first if its target's docket has room | 0.50 to 0.52 | 1.01 | 13 to 34 |
+
+**Neither is kept.** By the profiles of cloud machines the last would spare an old node about 0.07 cores of 3.5, and give half as much again to each new one, which after ten or twenty seconds is the busier.

@@ -120,7 +120,7 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 	was := *n
 	// Free space changes all the time, and alone is no reason to visit the node's ranges.
 	n.Room, n.Strained, n.Outrun, n.Busy = to.Room, to.Strained, to.Outrun, to.Busy
-	n.Late, n.Tight, n.CPU = to.Late, to.Tight, to.CPU
+	n.Late, n.Tight = to.Late, to.Tight
 	if n.lacksRoom && n.Room.Free > was.Room.Free {
 		n.lacksRoom, p.unpark = false, p.queues[parked].Len()
 	}
