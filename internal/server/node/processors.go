@@ -27,20 +27,22 @@ const (
 
 // spareProcessors decides how many more processors (GOMAXPROCS) Go needs than there are cores.
 //
-// A goroutine that waits in a read of a file keeps its processor until the runtime's monitor
-// has seen the call twice, and the monitor may look only every 10 ms. So without processors
-// to spare, no more reads are in flight than there are cores, and meanwhile nothing else runs.
-// Spare ones cost CPU, though, and a node whose data is in memory is better without.
+// Go knows no precedence. A goroutine keeps its processor for 10 to 20 ms, whether it computes, waits in a system call, or has lost its core.
+// So without processors to spare, no more reads are in flight than there are cores, and meanwhile nothing else runs. And a
+// collection, a compaction and a snapshot together keep the loops and clients' connections waiting, even while cores are idle.
+//
+// With spare ones it is the kernel that chooses, by short slices. But the loops are then two threads among many, so they go first meanwhile.
+// A node that keeps no beat, and whose data is in memory, is better without. See journal/decisions/spare-processors.md.
 type spareProcessors struct {
 	count   int
 	keepFor time.Duration
 }
 
-// step takes how long all reads of the disk took together in an interval, and returns how many
-// spare processors to have: twice as many as reads held on average, once that is a whole one.
-func (s *spareProcessors) step(reading, interval time.Duration) int {
+// step takes how long all reads of the disk took together in an interval, and how many spare processors other work needs. It returns
+// how many to have. Reads need twice as many as they held on average, once that is a whole one.
+func (s *spareProcessors) step(reading, interval time.Duration, others int) int {
 	held := int(reading / interval)
-	wanted := min((2*held+spareStep-1)/spareStep*spareStep, maxSpare)
+	wanted := min(max((2*held+spareStep-1)/spareStep*spareStep, others), maxSpare)
 	s.keepFor -= interval
 	if wanted >= s.count || s.keepFor <= 0 {
 		s.count, s.keepFor = wanted, keepSpareFor
@@ -48,7 +50,7 @@ func (s *spareProcessors) step(reading, interval time.Duration) int {
 	return s.count
 }
 
-// governProcessors keeps spare processors for the reads that wait for the disk. It also gives up
+// governProcessors keeps spare processors while they are needed. It also gives up
 // the processors of cores that are taken from the process. The collector fills every idle processor,
 // and its threads would otherwise leave the loop only a fraction of the cores that remain.
 func (h *storeHost) governProcessors(ctx context.Context) {
@@ -60,7 +62,13 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 		now := h.db.DiskWaitTime()
 		processors := min(usual, cores.Usable()+1)
 		h.loop.spares.room.Store(int32(loopsFor(processors)))
-		runtime.GOMAXPROCS(processors + spare.step(now-before, interval)) // This does nothing unless the number changes.
+		others := 0
+		if h.loop.wentFirst.Swap(false) {
+			others = min(processors-1, spareStep)
+		}
+		more := spare.step(now-before, interval, others)
+		h.loop.outnumbered.Store(more > 0)
+		runtime.GOMAXPROCS(processors + more) // This does nothing unless the number changes.
 		interval = diskWaitInterval
 		if now == before {
 			interval = lookInterval

@@ -10,18 +10,22 @@ func TestSpareProcessorsLastWhileReadsHoldAProcessor(t *testing.T) {
 	for _, phase := range []struct {
 		name     string
 		inFlight float64
+		others   int
 		lasts    time.Duration
 		want     int
 	}{
-		{"reads that the page cache answers", 0.3, time.Minute, 0},
-		{"reads that wait for the disk", 2, time.Minute, spareStep},
-		{"a slower disk", 7, time.Minute, 2 * spareStep},
-		{"a disk that is overloaded", 200, time.Minute, maxSpare},
-		{"a short pause", 0, keepSpareFor - diskWaitInterval, maxSpare},
-		{"a long one", 0, time.Minute, 0},
+		{"reads that the page cache answers", 0.3, 0, time.Minute, 0},
+		{"reads that wait for the disk", 2, 0, time.Minute, spareStep},
+		{"a slower disk", 7, spareStep, time.Minute, 2 * spareStep},
+		{"a disk that is overloaded", 200, 0, time.Minute, maxSpare},
+		{"a short pause", 0, 0, keepSpareFor - diskWaitInterval, maxSpare},
+		{"a long one", 0, 0, time.Minute, 0},
+		{"a beat", 0, 4, time.Minute, 4},
+		{"a pause in it", 0, 0, keepSpareFor - diskWaitInterval, 4},
+		{"its end", 0, 0, time.Minute, 0},
 	} {
 		for range phase.lasts / diskWaitInterval {
-			if s.step(time.Duration(phase.inFlight*float64(diskWaitInterval)), diskWaitInterval) != phase.want {
+			if s.step(time.Duration(phase.inFlight*float64(diskWaitInterval)), diskWaitInterval, phase.others) != phase.want {
 				t.Fatalf("%s: want %d spare processors", phase.name, phase.want)
 			}
 		}
