@@ -140,10 +140,12 @@ Written by `go run ./tools/journal`.
 - [What a small move costs](decisions/small-moves.md)
 - [Who sends a move's snapshot](decisions/snapshot-senders.md)
 - [Spaces, and writing behind](decisions/spaces.md)
+- [Spare processors while the loops go first](decisions/spare-processors.md)
 - [Splitting the replica by its state](decisions/splitting-the-replica.md)
 - [A write carries a time on its range's clock](decisions/stamps.md)
 - [The cost of being awake](decisions/staying-awake.md)
 - [A steady path around the Raft library](decisions/steady-path.md)
+- [No loop waits for another's step to tend the store](decisions/tending-without-waiting.md)
 - [A beat where peers are slow to answer](decisions/the-beat.md)
 - [The load generator makes no garbage, and says when it is the limit](decisions/the-load-generator.md)
 - [What a write costs the event loop](decisions/thin-path.md)

@@ -26,7 +26,6 @@ func TestALoopThatIsHeldUpHoldsUpOnlyItsShard(t *testing.T) {
 	<-held
 
 	code, posted := wire.Unknown, false
-	l.now = l.now.Add(2 * heldUpAfter)
 	s.Post(func() { posted = true })
 	put := &wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), ID: wire.WriteID{Session: 1, Seq: 1}, Since: l.now, Deadline: clock.Never}
 	s.Submit(put, func(resp wire.Response) { code = resp.Code })
