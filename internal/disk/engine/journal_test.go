@@ -131,7 +131,7 @@ func TestTheLatestChangesAreThoseThatAMapKeeps(t *testing.T) {
 			key string
 		}
 		rng, want := rand.New(rand.NewPCG(seed, 0)), map[name]Op{}
-		j := journal{folded: rng.IntN(2) * rng.IntN(3000)}
+		var j journal
 		for i := range rng.IntN(5000) {
 			// Some keys begin with others, and one is empty.
 			op := Op{Kind: PutRecord, Home: Home{Space(rng.IntN(200)), 1}, Key: make([]byte, rng.IntN(12)), Value: fmt.Append(nil, i)}
@@ -146,6 +146,9 @@ func TestTheLatestChangesAreThoseThatAMapKeeps(t *testing.T) {
 				want[name{op.Home, string(op.Key)}] = op
 			}
 			j.changes = appendChange(j.changes, &op)
+			if rng.IntN(100) < int(seed) {
+				j.last.catchUp(j.changes)
+			}
 		}
 		got := j.latest()
 		for _, op := range got {
@@ -182,6 +185,6 @@ func BenchmarkFold(b *testing.B) {
 		j.changes = appendChange(j.changes, &Op{Kind: PutRecord, Home: home, Key: []byte("p"), Value: make([]byte, 30)})
 	}
 	for b.Loop() {
-		j.latest()
+		(&journal{changes: j.changes}).latest()
 	}
 }

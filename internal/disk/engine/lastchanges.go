@@ -3,19 +3,20 @@ package engine
 import (
 	"bytes"
 	"hash/maphash"
-	"math/bits"
 	"runtime"
 	"slices"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/cores"
 )
 
-// lastChanges finds the last change of each record in a journal. A map would miss the processor's cache three times
-// for each change, one after another, while the committer takes no layer. Here the waits of many changes overlap.
+// lastChanges finds the last change of each record in a journal, and the last drop of each home. Its zero value works.
+// A map would miss the processor's cache three times for each change, one after another. Here the waits of many changes overlap.
 type lastChanges struct {
-	changes []byte
-	seed    maphash.Seed
+	changes []byte       // As far as they have been read.
 	slots   []lastChange // A hash table, of which at most half is used.
 	used    int
-	waiting []namedChange
+	dropped map[Home]int
 }
 
 // A change is a byte for its kind, the name of its record, and a value. No name begins with another.
@@ -29,38 +30,51 @@ type namedChange struct {
 	name []byte
 }
 
-func newLastChanges(changes []byte, expected int) *lastChanges {
-	return &lastChanges{changes: changes, seed: maphash.MakeSeed(), slots: make([]lastChange, 2<<bits.Len(uint(expected+searchedTogether)))}
-}
+var nameSeed = maphash.MakeSeed()
 
-// note takes in the change at an offset, which is later than all so far.
-func (l *lastChanges) note(at, nameEnd int) {
-	name := l.changes[at+1 : nameEnd]
-	l.waiting = append(l.waiting, namedChange{lastChange{maphash.Bytes(l.seed, name) | 1, at}, name})
-	if len(l.waiting) == searchedTogether {
-		l.settle()
+// catchUp reads what has been appended to changes since its last call.
+func (l *lastChanges) catchUp(changes []byte) {
+	r, some := codec.NewReader(changes[len(l.changes):]), make([]namedChange, 0, searchedTogether)
+	l.changes = changes
+	if l.dropped == nil {
+		l.dropped = map[Home]int{}
+	}
+	for r.More() {
+		at := len(changes) - r.Len()
+		kind := codec.Uint[OpKind](r)
+		home, _ := readName(r)
+		if name := changes[at+1 : len(changes)-r.Len()]; kind == Drop {
+			l.dropped[home] = at
+		} else {
+			some = append(some, namedChange{lastChange{maphash.Bytes(nameSeed, name) | 1, at}, name})
+		}
+		r.Bytes()
+		if len(some) == searchedTogether || !r.More() {
+			l.note(some)
+			some = some[:0]
+		}
 	}
 }
 
 func (l *lastChanges) place(hash uint64) int { return int(hash>>1) & (len(l.slots) - 1) }
 
-func (l *lastChanges) settle() {
-	if 2*(l.used+len(l.waiting)) > len(l.slots) {
+func (l *lastChanges) note(some []namedChange) {
+	cores.ShareOneIn(1024 / searchedTogether)
+	if 2*(l.used+len(some)) > len(l.slots) {
 		l.grow()
 	}
 	var sum byte
-	for _, c := range l.waiting {
+	for _, c := range some {
 		sum += l.changes[l.slots[l.place(c.hash)].at]
 	}
 	runtime.KeepAlive(sum)
-	for _, c := range l.waiting {
+	for _, c := range some {
 		slot := l.find(c.hash, func(at int) bool { return bytes.HasPrefix(l.changes[at+1:], c.name) })
 		if slot.hash == 0 {
 			l.used++
 		}
 		*slot = c.lastChange
 	}
-	l.waiting = l.waiting[:0]
 }
 
 // find returns the slot with that hash whose change is of the same record, or else a free one.
@@ -74,7 +88,7 @@ func (l *lastChanges) find(hash uint64, sameRecord func(at int) bool) *lastChang
 
 func (l *lastChanges) grow() {
 	old := l.slots
-	l.slots = make([]lastChange, 2*len(old))
+	l.slots = make([]lastChange, max(2*len(old), 4*searchedTogether))
 	for _, c := range old {
 		if c.hash != 0 {
 			*l.find(c.hash, func(int) bool { return false }) = c
@@ -84,7 +98,6 @@ func (l *lastChanges) grow() {
 
 // offsets returns those of the last changes, in order.
 func (l *lastChanges) offsets() []int {
-	l.settle()
 	offsets := make([]int, 0, l.used)
 	for _, c := range l.slots {
 		if c.hash != 0 {
