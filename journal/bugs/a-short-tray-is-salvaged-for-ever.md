@@ -12,5 +12,5 @@ Status: open.
 `TestOneCheckFindsAllThatAShortFileHasLost` cuts any file at any byte, in stores with random histories, and does what a salvage does. Nothing was left to find afterwards, in 320 seeds.
 Three real nodes under load, with 240 to 410 MiB free beside a reserve of 256, had eight trays cut to half, three of them while the node ran. No cut cost more than one salvage. That run had no power cuts and no conversion.
 
-**What the code rules out.** A salvage that finds nothing twice writes all of the file's shelves again. So the same file can come back 32 times only if each salvage finds a fault, and its drops or its rewrites then do not last. No such path was found by reading.
+**What the code rules out.** A salvage that finds nothing twice writes all of the file's shelves again. So the same file can come back 32 times only if each salvage finds a fault, and its drops or its rewrites then do not last. No such path was found by reading, nor by a second reader.
 The search found [another bug](the-check-of-a-tray-begins-again.md), which made a salvage slow, and not repeat.
