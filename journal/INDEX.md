@@ -147,6 +147,7 @@ Written by `go run ./tools/journal`.
 - [A steady path around the Raft library](decisions/steady-path.md)
 - [No loop waits for another's step to tend the store](decisions/tending-without-waiting.md)
 - [A beat where peers are slow to answer](decisions/the-beat.md)
+- [Pebble stays the default layout](decisions/the-default-layout.md)
 - [The load generator makes no garbage, and says when it is the limit](decisions/the-load-generator.md)
 - [What a write costs the event loop](decisions/thin-path.md)
 - [Naming a hot key](decisions/top.md)

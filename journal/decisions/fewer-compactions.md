@@ -56,6 +56,7 @@ Its disk took 0.2 ms for a write. So we infer that bursts matter by tipping a no
 
 ## What it costs
 - **Disk:** the upper levels may hide 14 memtables, which is now up to 3.8 GB and was 1.9. That allowance still goes as the disk fills.
+  With these memtables, `BenchmarkDiskUse` levelled off at 1.6 times its 8 GB, and rewrites kept up. A store that had come as a snapshot of 4 GB took 1.7 to 2.0 times that while its values were separated.
 - **Memory:** two memtables count against the block cache, which keeps 512 MiB of its 1 GiB, and kept 768. A node's own keys of the reference case take about 90.
 - **A restart after a crash** replays up to twice as much log.
 - A flush takes up to twice as long, 4 s at the reference load, for whoever waits for one.

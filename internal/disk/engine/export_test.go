@@ -28,6 +28,9 @@ func (db *DB) Shape() (s string) {
 		(m.BlobFiles.ObsoleteSize+m.BlobFiles.ZombieSize+m.Table.ObsoleteSize+m.Table.ZombieSize)/1e6, m.Table.Garbage.RangeDeletionsBytesEstimate/1e6, m.Compact.BlobFileRewriteCount)
 }
 
+// TakesDiskForFull reports whether one of the DB's recent looks found the disk full, or close to that.
+func (db *DB) TakesDiskForFull() bool { return db.conditions().Full }
+
 // AllAtTheBottom reports whether only the lowest level has tables, apart from the journal's.
 func (db *DB) AllAtTheBottom() bool {
 	levels, _ := db.pebble.SSTables()

@@ -263,7 +263,13 @@ func TestShelvesThatHaveFilledTheirDiskGiveBackWhatIsDeleted(t *testing.T) {
 	Must(t, err)
 	defer db.Close()
 	s.db = db
-	for rng := rand.New(rand.NewPCG(1, 1)); look()-db.UnwrittenBytes() > reserve; {
+	// A checkpoint can end the shortage between two of the engine's looks. A client would then write on.
+	for rng, filled := rand.New(rand.NewPCG(1, 1)), false; !filled || !db.TakesDiskForFull(); {
+		if look()-db.UnwrittenBytes() <= reserve {
+			filled = true
+			time.Sleep(time.Millisecond)
+			continue
+		}
 		for range 100 {
 			s.put(stockKey(rng.IntN(stockRanges), rng.IntN(1e7)), "")
 		}
