@@ -35,6 +35,13 @@ const (
 // block carries out a command that may wait. Each run goes through the pipeline, which writes its reply unless that is nil.
 func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 	p, began := c.pipe, time.Now()
+	run := (*conn).runBlocked
+	if !c.opener.done {
+		run, cmd.verb = (*conn).runOpening, cmd.atom.call.verb
+	}
+	if c.checkResend(cmd).unknown {
+		return &command{failed: cmd.failed, why: cmd.why, unknown: true}
+	}
 	cmd.atom.behindWrite = p.amidBatch()
 	if c.last { // A run has its reply before the command is submitted, and that reply may end the batch.
 		p.atBreak()
@@ -50,7 +57,7 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		return refusing(string(errNoMemory))
 	}
 	c.reserved += bytes
-	if last := c.runBlocked(cmd, nil); last != nil {
+	if last := run(c, cmd, nil); last != nil {
 		return last
 	}
 	giveBack, refused := c.keepWhileBlocked()
@@ -83,7 +90,7 @@ func (c *conn) block(cmd *command, wait *collection.Wait) *command {
 		if _, unread := p.input(); unread >= fullSocketBytes && wait.Takes() && !c.mustUnblock() {
 			return refusing(tryAgain + " so much is sent behind this command that the node cannot tell whether its client has left")
 		}
-		if last := c.runBlocked(cmd, w); last != nil {
+		if last := run(c, cmd, w); last != nil {
 			return last
 		}
 		c.server.blocked.rest(w)
@@ -167,10 +174,15 @@ func (c *conn) runBlocked(cmd *command, w *waiter) *command {
 		c.server.blocked.sent(w)
 	}
 	p.await(func() bool { return run.finished })
-	if run.errorText() == "" && run.text == nil {
+	if run.foundNothing() {
 		return nil
 	}
 	return replying(nil)
+}
+
+// foundNothing reports whether c is a run of a command that blocks, and has ended without effect or reply.
+func (c *command) foundNothing() bool {
+	return c.atom != nil && c.atom.hidesNil && !c.isPack() && c.text == nil && c.errorText() == ""
 }
 
 // wasWoken reports whether c's client expects to wait, so that a pause of the node is no sign that it has given up. A close is.

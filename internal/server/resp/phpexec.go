@@ -102,7 +102,7 @@ func (p *pipeline) repeatUnknown(c *command) {
 		for i := 0; c.isPack() && i < len(c.atom.packed); i++ {
 			c.atom.packed[i].unknown = true
 		}
-	} else if c.shape != literal {
+	} else if c.shape != literal || c.why == sentAgain {
 		p.hidesUnknown = c.owesQueued && c.undecided() || c.why == sentAgain
 	}
 }

@@ -48,6 +48,7 @@ type sending struct {
 // An opener is the reader's part in that.
 type opener struct {
 	hash    maphash.Hash
+	args    [][]byte // Of the command that is being built.
 	watched bool
 	done    bool // The batch has its opening.
 	used    bool // So has an earlier one of the connection.
@@ -112,7 +113,8 @@ func (p *pipeline) endBatches() {
 }
 
 // beginCommand precedes the building of each.
-func (c *conn) beginCommand() {
+func (c *conn) beginCommand(args [][]byte) {
+	c.opener.args = args
 	if c.followed || c.behind || c.transaction != nil {
 		return
 	}
@@ -126,9 +128,11 @@ func (c *conn) beginCommand() {
 	}
 }
 
-// checkResend follows it, and returns what is to be submitted.
-func (c *conn) checkResend(cmd *command, args [][]byte, followed bool) *command {
+// checkResend follows it, and returns what is to be submitted. A command that blocks runs as it is built, and so calls this sooner.
+func (c *conn) checkResend(cmd *command) *command {
 	o, p := &c.opener, c.pipe
+	args := o.args
+	o.args = nil
 	if o.done {
 		return cmd
 	}
@@ -143,7 +147,7 @@ func (c *conn) checkResend(cmd *command, args [][]byte, followed bool) *command 
 		return cmd
 	}
 	this := sending{opening: opening{p.party(), o.hash.Sum64()}, began: p.now, watched: o.watched}
-	if anew := !o.used || followed; anew || cmd.op.Writes() {
+	if anew := !o.used || !c.last; anew || cmd.op.Writes() {
 		this.applied, this.watched = p.askEarlierCopies(this.opening, anew)
 		cmd = c.takeResend(cmd, this)
 		this.watched = this.watched || o.watched
@@ -155,6 +159,26 @@ func (c *conn) checkResend(cmd *command, args [][]byte, followed bool) *command 
 	p.sent = this
 	p.setLate(w != nil && p.offset.Load() < w.arrived)
 	return cmd
+}
+
+// runOpening is runBlocked for a command that has opened its batch. Its client means to wait, so only a run can be late.
+// After one that has found nothing there is nothing to repeat, and the next run or command opens the batch.
+func (c *conn) runOpening(cmd *command, w *waiter) *command {
+	o, p := &c.opener, c.pipe
+	if !o.done {
+		o.done = true
+		p.mu.Lock()
+		p.sent = sending{opening: opening{p.party(), o.hash.Sum64()}, began: clock.Now(), watched: o.watched}
+		p.mu.Unlock()
+	}
+	last := c.runBlocked(cmd, w)
+	if last == nil {
+		o.done = false
+		p.mu.Lock()
+		p.forgetBatch()
+		p.mu.Unlock()
+	}
+	return last
 }
 
 // askEarlierCopies returns what holds of any that was given up. Unless the asker is a new connection or a pipeline, that is only of one that it has matched.

@@ -164,6 +164,59 @@ func TestAPoolAppliesNoMoreWritesThanItsCallersHaveMade(t *testing.T) {
 	})
 }
 
+func TestABlockingPopThatIsSentAgainLosesNoJobInSilence(t *testing.T) {
+	for _, pooled := range []bool{false, true} {
+		for _, waits := range []bool{false, true} {
+			bubble.Test(t, func(t *testing.T) {
+				s := openStalling(t)
+				first, second, producer := s.dial(), s.dial(), s.dial()
+				if pooled {
+					second.script("GET m => nil")
+				}
+				var runs atomic.Int64 // Of programs.
+				stalled, before := int64(2), s.fake.before
+				s.fake.before = func(req wire.Request, d time.Duration) error {
+					if req.Op == wire.Evaluate && runs.Add(1) == stalled {
+						s.next.Store(new(error))
+					}
+					return before(req, d)
+				}
+				if waits {
+					stalled++
+					first.send("BLPOP q 0")
+					time.Sleep(3 * time.Second)
+				}
+				producer.script("RPUSH q a b => 2")
+				if !waits {
+					first.send("BLPOP q 0")
+				}
+				time.Sleep(rubyTimeout)
+				first.Close()
+				if pooled {
+					second.script("BLPOP q 0 => -UNKNOWN")
+				} else {
+					second.script("BLPOP q 0 => -UNKNOWN\nINCR n => -UNKNOWN")
+				}
+				second.script("BLPOP q 0 => ['q' 'b']")
+			})
+		}
+	}
+}
+
+func TestAWorkerThatLeavesAnEmptyQueueMakesNoOtherSuspect(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := openStalling(t)
+		c := s.timeOut(s.dial(), nil, "BLPOP q 0\n")
+		time.Sleep(rubyTimeout)
+		time.Sleep(resendTime)
+		if s.late.count.Load() != 0 {
+			t.Error("a worker that only waits counts as late")
+		}
+		s.dial().script("RPUSH q a => 1")
+		c.expect("['q' 'a']")
+	})
+}
+
 func TestAPooledConnectionInheritsNoWatch(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := openStalling(t)
