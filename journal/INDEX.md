@@ -774,6 +774,7 @@ Written by `go run ./tools/journal`.
 - [A report on which the planner panicked would have been sent for ever](bugs/report-that-panics-is-repeated.md)
 - [Reports that had shrunk never grew again if every answer was slow](bugs/reports-stay-small.md)
 - [After a pause of its own node, redis-rb applied writes twice](bugs/resend-slips-through-a-pause.md)
+- [A blocking pop that was sent again lost a job in silence, also on the same node](bugs/resent-blocking-pop-loses-a-job.md)
 - [A planned restart dropped a `WATCH`, and `EXEC` overwrote a confirmed write](bugs/restart-drops-a-watch.md)
 - [A node that restarts on a needed link that loses large packets can silence its ranges for over 5 s, if it has much to catch up on](bugs/restart-forgets-a-jammed-link.md)
 - [A restore that was run again after a recovery exited with 0, and lacked keys](bugs/restore-ends-well-after-a-recovery.md)

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -47,10 +48,19 @@ var optionsLeftOut = map[string]string{
 	"xadd": "keepref delref acked idmp idmpauto", "xtrim": "keepref delref acked", "xread": "+ maxcount maxsize", "xinfo": "full help groups consumers",
 }
 
+// numbersLeftOut has the spellings that only Redis reads, by our errors for them.
+var numbersLeftOut = map[string]*regexp.Regexp{
+	"ERR value is not a valid float": regexp.MustCompile(`(?i)^[-+]?0x[\da-f.]`),
+	"ERR min or max is not a float":  regexp.MustCompile(`^\(?\s+[-+.\d]`),
+	"ERR invalid cursor":             regexp.MustCompile(`^[-+]\d+$`),
+}
+
 // failsForALack reports whether a command with this error may be one that Redis would have carried out.
 // Such an option is mostly taken for a misplaced argument, and so gets any kind of ERR.
 func failsForALack(name string, args [][]byte, text string) bool {
 	if strings.HasPrefix(text, "ERR unknown ") { // A command or a subcommand.
+		return true
+	} else if spelling := numbersLeftOut[strings.TrimSpace(text)]; spelling != nil && slices.ContainsFunc(args, spelling.Match) {
 		return true
 	}
 	return strings.HasPrefix(text, "ERR ") && slices.ContainsFunc(strings.Fields(optionsLeftOut[name]), func(option string) bool {

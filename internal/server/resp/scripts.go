@@ -180,8 +180,7 @@ func evalWith(access Access) routine {
 		if s.ReadOnly {
 			within.access = min(within.access, ReadOnly)
 		}
-		lacks := func() { within.lacked = true }
-		reply, err := s.Run(script.Env{Keys: args[2 : 2+n], Args: args[2+n:], RESP3: in.resp3, Meter: in.meter, Lacks: lacks, Call: func(args [][]byte) ([]byte, error) {
+		reply, err := s.Run(script.Env{Keys: args[2 : 2+n], Args: args[2+n:], RESP3: in.resp3, Meter: in.meter, Lacks: within.lack, Call: func(args [][]byte) ([]byte, error) {
 			if isScript(args[0]) {
 				return appendError(nil, errNotFromScript), nil
 			} else if slices.ContainsFunc(args, func(arg []byte) bool { return len(arg) > wire.MaxValueBytes }) {
@@ -189,8 +188,7 @@ func evalWith(access Access) routine {
 			}
 			return within.do(args)
 		}})
-		// A script may probe for a command or a function, and do without. One that fails after that has been cut short where Redis would have gone on.
-		if within.lacked && isError(reply) {
+		if within.isCutShort(reply) {
 			return nil, unlikeRedisBy(reply)
 		}
 		return reply, err

@@ -88,6 +88,7 @@ var wordsThatDroverLacks = [][]string{
 	{"XINFO", "GROUPS", "s"}, {"XINFO", "CONSUMERS", "s", "g"}, {"XINFO", "STREAM", "s", "FULL"}, {"XINFO", "HELP"},
 	{"XADD", "s", "KEEPREF", "*", "f", "v"}, {"XTRIM", "s", "MAXLEN", "1", "ACKED"}, {"SET", "k", "v", "IFNE", "w"},
 	{"ZUNIONSTORE", "u", "1", "z", "AGGREGATE", "COUNT"}, {"ZRANK", "z", "m", "WITHSCORE"}, {"XREAD", "STREAMS", "s", "+"},
+	{"INCRBYFLOAT", "f", "0x10"}, {"ZCOUNT", "z", " 1", "2"}, {"HSCAN", "h", "-1"},
 }
 
 func TestAMissingSubcommandOrOptionDiscardsItsTransaction(t *testing.T) {
@@ -108,12 +109,12 @@ func TestAMissingSubcommandOrOptionDiscardsItsTransaction(t *testing.T) {
 func TestAMissingSubcommandOrFunctionLeavesAScriptWithoutEffect(t *testing.T) {
 	c := open(t, nil).dial()
 	calls := []string{"cjson.new()", "redis.setresp(3)", "redis.set_repl(redis.REPL_ALL)", "redis.REDIS_VERSION_NUM > 0", "assert(redis.REDIS_VERSION)",
-		"server.acl_check_cmd('get', 'k')", "('').dump()", "collectgarbage()", "cjson.decode('[nan, 0x10, \"\\n\"]')", "redis.call('ofnextyear')"}
+		"server.acl_check_cmd('get', 'k')", "('').dump()", "collectgarbage()", "rawget(redis, 'set_repl')(3)", "cjson.decode('1\\0')", "cjson.decode('[nan, 0x10, \"\\n\"]')", "redis.call('ofnextyear')"}
 	for _, words := range wordsThatDroverLacks {
 		calls = append(calls, "redis.call('"+strings.Join(words, "', '")+"')")
 	}
 	for _, lacking := range calls {
-		for _, ending := range []string{"return %s", "pcall(function() return %s end) return redis.error_reply('OWN failure')"} {
+		for _, ending := range []string{"return %s", "local _, e = pcall(function() return %s end) return redis.error_reply('OWN ' .. e)"} {
 			c.script("SET job kept => OK")
 			c.sendRaw(encode("EVAL", "redis.call('del', 'job') "+fmt.Sprintf(ending, lacking), "0"))
 			c.expectError(lacking)
@@ -127,9 +128,20 @@ func TestAMissingSubcommandOrFunctionLeavesAScriptWithoutEffect(t *testing.T) {
 // A worker that pops a job which it cannot read must get past it.
 func TestAScriptThatFailsAsItWouldInRedisKeepsWhatItHasDone(t *testing.T) {
 	c := open(t, nil).dial()
-	for _, failing := range []string{"cjson.decode('{\"cut')", "cjson.decode('words')", "({}).absent()", "error('ERR syntax error', 0)", "redis.error_reply('ERR syntax error')", "redis.call('incrby', 'n', 'x')"} {
+	for _, failing := range []string{"cjson.decode('{\"cut')", "cjson.decode('words')", "({}).absent()", "error('ERR syntax error', 0)", "redis.error_reply('ERR syntax error')", "redis.call('incrby', 'n', 'x')",
+		"('reply').err or error('wrong')", "(table.unpack or unpack) and error('wrong')", "misspelt", "rawget(_G, 'redis').call and not getmetatable(redis) and error('wrong')",
+		"redis.set_repl or redis.error_reply('wrong')"} {
 		c.script("SET job kept => OK")
 		c.sendRaw(encode("multi") + encode("EVAL", "redis.call('del', 'job') return "+failing, "0") + encode("EXISTS", "job") + encode("exec"))
 		c.expect("OK", "QUEUED", "QUEUED", "[-ERR 0]")
+	}
+}
+
+func TestAScriptThatDoesWithoutSomethingKeepsItsOwnErrorAndItsWrites(t *testing.T) {
+	c := open(t, nil).dial()
+	for i, probe := range []string{"local _ = ('reply').err", "local _ = redis.set_repl", "pcall(function() cjson.new() end)", "redis.pcall('pfadd', 'k', 'v')"} {
+		c.sendRaw(encode("EVAL", probe+" redis.call('incr', 'tries') return redis.error_reply('WRONGCODE try again')", "0"))
+		c.expect("-WRONGCODE")
+		c.script(fmt.Sprintf("GET tries => '%d'", i+1))
 	}
 }

@@ -105,8 +105,8 @@ func (m *machine) decodeJSON(l *lua.LState) int {
 	m.spend(2 * len(d.rest))
 	if !json.Valid([]byte(d.rest)) {
 		m.work(len(d.rest))
-		if json.Valid(looseTokens.ReplaceAllLiteral([]byte(d.rest), []byte(`""`))) {
-			m.lack()
+		if text, _, _ := strings.Cut(d.rest, "\x00"); json.Valid(looseTokens.ReplaceAllLiteral([]byte(text), []byte(`""`))) {
+			m.missed = true
 		}
 		l.RaiseError("Expected valid JSON")
 	}

@@ -37,7 +37,7 @@ func newMachine() *machine {
 	l.Env = m.freeze(l.NewTable())
 	m.freeze(m.globals).RawSetString("_G", l.Env)
 	m.globals.Metatable = l.SetFuncs(l.NewTable(), map[string]lua.LGFunction{"__index": func(l *lua.LState) int {
-		m.lack()
+		m.miss("_G", l.Get(2))
 		l.RaiseError("Script attempted to access nonexistent global variable '%.100s'", l.ToString(2))
 		return 0
 	}})
@@ -57,8 +57,8 @@ func (m *machine) freeze(t *lua.LTable) *lua.LTable {
 // module makes a library. A name that it lacks gives nil, since scripts test for those.
 func (m *machine) module(name string, functions map[string]lua.LGFunction) *lua.LTable {
 	t := m.l.SetFuncs(m.freeze(m.l.NewTable()), functions)
-	t.Metatable = m.l.SetFuncs(m.freeze(m.l.NewTable()), map[string]lua.LGFunction{"__index": func(*lua.LState) int {
-		m.lack()
+	t.Metatable = m.l.SetFuncs(m.freeze(m.l.NewTable()), map[string]lua.LGFunction{"__index": func(l *lua.LState) int {
+		m.miss(name, l.Get(2))
 		return 0
 	}})
 	m.globals.RawSetString(name, t)
@@ -79,18 +79,33 @@ func (m *machine) owning(f lua.LGFunction) lua.LGFunction {
 
 // openBase leaves out all that loads code, which would not be rewritten, and all that prints or reaches an environment.
 func (m *machine) openBase(base *lua.LTable) {
-	for name := range strings.FieldsSeq("getmetatable rawequal rawget type _VERSION") {
+	for name := range strings.FieldsSeq("rawequal type _VERSION") {
 		m.globals.RawSetString(name, base.RawGetString(name))
 	}
 	m.l.SetFuncs(m.globals, map[string]lua.LGFunction{
 		"setmetatable": m.owning(original(base, "setmetatable")),
 		"error":        m.raising(original(base, "error")),
-		"next":         m.next,
-		"pairs":        m.iterating(m.next, lua.LNil),
-		"ipairs":       m.iterating(nextItem, lua.LNumber(0)),
-		"tonumber":     toNumber,
-		"pcall":        m.pcall,
-		"unpack":       m.unpack,
+		"getmetatable": func(l *lua.LState) int {
+			if t, _ := l.Get(1).(*lua.LTable); m.frozen[t] && t != l.Env { // In Redis a library has none.
+				return push(l, lua.LNil)
+			}
+			return original(base, "getmetatable")(l)
+		},
+		"rawget": func(l *lua.LState) int {
+			t := l.CheckTable(1)
+			if t == l.Env {
+				t = m.globals
+			}
+			value := t.RawGet(l.CheckAny(2))
+			m.missed = m.missed || value == lua.LNil && m.frozen[t]
+			return push(l, value)
+		},
+		"next":     m.next,
+		"pairs":    m.iterating(m.next, lua.LNil),
+		"ipairs":   m.iterating(nextItem, lua.LNumber(0)),
+		"tonumber": toNumber,
+		"pcall":    m.pcall,
+		"unpack":   m.unpack,
 		"select": func(l *lua.LState) int {
 			if strings.HasPrefix(lua.LVAsString(l.Get(1)), "#") {
 				return push(l, lua.LNumber(l.GetTop()-1))

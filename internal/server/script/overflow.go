@@ -22,10 +22,13 @@ func (m *machine) raising(f lua.LGFunction) lua.LGFunction {
 	}
 }
 
-// caught takes each error that leaves a stack, and stops the run if that was full. The library raises an ordinary error for it.
+// caught takes each error that leaves a stack, for Lacks, and stops the run if that was full. The library raises an ordinary error for it.
 func (m *machine) caught(err error) {
 	text, own := lua.LVAsString(raisedBy(err)), m.raisedOwn
-	m.raisedOwn = false
+	if m.missed && m.Lacks != nil {
+		m.Lacks(text)
+	}
+	m.raisedOwn, m.missed = false, false
 	if m.stopped == nil && !own && (strings.HasSuffix(text, " stack overflow") || strings.HasSuffix(text, " registry overflow")) {
 		m.stopped = fmt.Errorf("%w: its stack passed %d calls or %d values", ErrLimit, maxCalls, maxStack)
 	}

@@ -41,7 +41,7 @@ func (m *machine) openRedis() {
 		},
 		"setresp": func(l *lua.LState) int {
 			if numberAt(l, 1) != 2 {
-				m.lack()
+				m.missed = true
 				l.RaiseError("a script gets its replies only in RESP2")
 			}
 			return 0

@@ -46,8 +46,8 @@ type Env struct {
 	// Call carries out a command, and returns its reply in RESP2. It tells the Meter.
 	Call func(args [][]byte) ([]byte, error)
 
-	// Lacks, if set, is told whenever the script asks for something that Redis's Lua may have, and ours has not.
-	Lacks func()
+	// Lacks, if set, is told of the first error that is raised after the script has asked for something that Redis's Lua has, and ours has not.
+	Lacks func(text string)
 
 	Meter *Meter
 }
@@ -76,6 +76,7 @@ type run struct {
 	bytes, granted int
 	largest        int  // None of its strings is longer.
 	depth, deepest int  // Of its protected calls.
+	missed         bool // See Lacks.
 	raisedOwn      bool // The error on its way is the script's own.
 	stopped        error
 }
@@ -162,12 +163,6 @@ func (m *machine) spend(bytes int) {
 		m.stop(m.Meter.Reserve(more + pieceBytes))
 		m.granted += more + pieceBytes
 		m.work(stepsPerLook)
-	}
-}
-
-func (m *machine) lack() {
-	if m.Lacks != nil {
-		m.Lacks()
 	}
 }
 
