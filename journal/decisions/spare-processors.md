@@ -24,7 +24,8 @@ Short time slices and [the loops' precedence](loops-go-first.md) act only on thr
 | Background work calls `runtime.Gosched` | Not built. It then finds itself in the global queue before it looks at sockets or at other processors' queues. Nor does it help against the collector or a system call |
 | Spare processors at all times | Not built. Without precedence, an overload would leave the loop one thread among many |
 | When goroutines have waited, by the runtime's histogram | Not built. The waits come in an episode every dozen seconds, which would be over by then |
-| **As many again as cores, up to 8, while the loops have precedence in a beat, and for 10 s more** | Chosen. It uses [the rule for reads of the disk](deep.md). The loops now go first whenever there are spare processors, for either reason |
+| As many again as cores, up to 8, whenever the loops have precedence in a beat | Commit `f3b5c43e`. It costs a node that keeps up 4% for nothing: see the second run |
+| **That, only for 10 s after the loops were in rounds for over half of their time** | Chosen. It uses [the rule for reads of the disk](deep.md). The loops now go first whenever there are spare processors, for either reason |
 | Twice as many | No better |
 
 ## Figures
@@ -40,6 +41,9 @@ Twelve machines of 4 cores with 45 GB changed their setting every 4 s, with no m
 
 **They take a fifth off the read p99 and the slowest write, for about 0.05 cores. The write p99 is within the noise.** We had expected it to halve. In that run it was set by three or four slow machines, whose loops were in rounds
 for 0.8 to 1.0 s a second, and which had only one core idle. No number of processors helps those.
+
+**A second such run showed no gain at all.** It had calmer compactions, fewer slow machines, and [other settings that changed at random](longer-beats.md). Over 84 seconds of each, the write p99 was 25.6 ms without 8 spare processors and 26.0 with them,
+the read p99 10.9 and 11.2, and a node took 1.17 and 1.22 cores. Its mean node's two loops were in rounds for 0.6 s a second. So only a node like those of the first table now has them. **That they help such a node rests on the traces and the first run.**
 
 On an idle machine, with three nodes on 3 cores each, 1.5 GB and a beat of 1 ms, six spare processors gained nothing. Three runs of each in turns had a write p99 of 5.9 to 6.3 ms without them and 5.9 to 6.2 with, and
 **a p99.9 of 8.1 to 9.5 against 10.2 to 14.2.** The collector fills every idle processor, which is the likely cause.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/cores"
+	"github.com/drover-kv/drover/internal/base/strain"
 	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 )
 
@@ -32,7 +33,7 @@ const (
 // collection, a compaction and a snapshot together keep the loops and clients' connections waiting, even while cores are idle.
 //
 // With spare ones it is the kernel that chooses, by short slices. But the loops are then two threads among many, so they go first meanwhile.
-// A node that keeps no beat, and whose data is in memory, is better without. See journal/decisions/spare-processors.md.
+// They cost CPU, so a node whose loops have time to spare, and whose data is in memory, is better without. See journal/decisions/spare-processors.md.
 type spareProcessors struct {
 	count   int
 	keepFor time.Duration
@@ -62,8 +63,8 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 		now := h.db.DiskWaitTime()
 		processors := min(usual, cores.Usable()+1)
 		h.loop.spares.room.Store(int32(loopsFor(processors)))
-		others := 0
-		if h.loop.wentFirst.Swap(false) {
+		others, wentFirst := 0, h.loop.wentFirst.Swap(false)
+		if wentFirst && h.loop.Strain().Busy > strain.AmpleBusy {
 			others = min(processors-1, spareStep)
 		}
 		more := spare.step(now-before, interval, others)

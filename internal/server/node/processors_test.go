@@ -20,8 +20,8 @@ func TestSpareProcessorsLastWhileReadsHoldAProcessor(t *testing.T) {
 		{"a disk that is overloaded", 200, 0, time.Minute, maxSpare},
 		{"a short pause", 0, 0, keepSpareFor - diskWaitInterval, maxSpare},
 		{"a long one", 0, 0, time.Minute, 0},
-		{"a beat", 0, 4, time.Minute, 4},
-		{"a pause in it", 0, 0, keepSpareFor - diskWaitInterval, 4},
+		{"loops that are behind", 0, 4, time.Minute, 4},
+		{"a pause in that", 0, 0, keepSpareFor - diskWaitInterval, 4},
 		{"its end", 0, 0, time.Minute, 0},
 	} {
 		for range phase.lasts / diskWaitInterval {
