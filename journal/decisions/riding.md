@@ -16,7 +16,7 @@ On those machines every packet passes a tunnel, and waits in its queue. [An earl
 ## What was built
 1. **Answers ride.** While a node keeps a beat, its loop leaves a connection alone for two beats after any send on it. A busy client's next frame nearly always comes sooner, and all answers leave together.
    Reads that missed go the same way, and need no timer. No flag from the client is needed, as it once was: a quiet connection has had no send, and a few callers meet no beat.
-2. **A turn may take a round trip,** up to 8 ms. A step was already proportional to the open requests, up to 256 of them. It now goes on growing until eight steps take the mean trip.
+2. **A turn may take a round trip,** up to 8 ms. A step was already proportional to the open requests, up to 256 of them. It now goes on growing until eight steps take the mean trip, [or later two](longer-beats.md).
    So nothing changes under a trip of 2 ms, or for 256 callers who wait. With few nodes, sends stay half a trip apart, now up to 4 ms.
 
 ## Figures

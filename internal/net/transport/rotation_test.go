@@ -71,11 +71,11 @@ func TestWherePacketsQueueABusierClientSendsLessOften(t *testing.T) {
 		open        int64
 		sendsToEach int
 	}{
-		{2 * time.Millisecond, 80, 4 * busyRequests, 500},
-		{4 * time.Millisecond, 80, 4 * busyRequests, 250}, // A turn takes a round trip.
-		{6 * time.Millisecond, 48, 4 * busyRequests, 167},
+		{time.Millisecond, 80, 4 * busyRequests, 500},
+		{2 * time.Millisecond, 80, 4 * busyRequests, 250}, // A turn takes two round trips.
+		{3 * time.Millisecond, 48, 4 * busyRequests, 167},
 		{time.Second, 80, 100 * busyRequests, 125},
-		{6 * time.Millisecond, 12, 4 * busyRequests, 333}, // With few nodes, half of one.
+		{4 * time.Millisecond, 10, 4 * busyRequests, 500}, // With few nodes, half of one.
 		{time.Second, 12, 100 * busyRequests, 250},
 		{8 * time.Millisecond, 80, 2 * busyRequests, 250}, // Fewer callers meet shorter turns.
 		{8 * time.Millisecond, 80, busyRequests, 500},
