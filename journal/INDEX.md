@@ -72,6 +72,7 @@ Written by `go run ./tools/journal`.
 - [A voter that has only a log](decisions/log-only-voter.md)
 - [How the Raft log reaches the disk](decisions/log-sync.md)
 - [Deciding long histories](decisions/long-histories.md)
+- [Longer beats and longer turns](decisions/longer-beats.md)
 - [The loops have a core first](decisions/loops-go-first.md)
 - [The main job, and how it is measured](decisions/main-job.md)
 - [Thousands of clients on starved nodes](decisions/many-clients.md)

@@ -7,11 +7,11 @@ import (
 
 const (
 	// A beat lasts for this part of a round trip between loops. One that would be under shortestBeat saves too little, and one over longestBeat costs too much.
-	beatsPerTrip              = 4
-	shortestBeat, longestBeat = 750 * time.Microsecond, 2 * time.Millisecond
+	beatsPerTrip              = 3
+	shortestBeat, longestBeat = time.Millisecond, 2 * time.Millisecond
 
 	// It is kept only if so many of peers' messages gather in it. That takes over 30 writes in flight, so a few callers who wait never meet one.
-	messagesWorthABeat = 16
+	messagesWorthABeat = 20
 
 	// It is chosen anew after each beatLook.
 	beatLook = 50 * time.Millisecond
@@ -24,7 +24,7 @@ const (
 // Much of a request's cost is that of wake-ups and packets, which it then shares with many others.
 //
 // But a write waits for about three beats. So the length follows the time that a probe takes to a peer's loop and back, which is
-// long where packets are dear or CPU is short. A node with near peers and CPU to spare keeps none. See journal/decisions/the-beat.md.
+// long where packets are dear or CPU is short. A node with near peers and CPU to spare keeps none. See journal/decisions/the-beat.md and longer-beats.md.
 type beat struct {
 	fixed time.Duration // See Platform.Beat.
 

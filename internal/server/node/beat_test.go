@@ -42,8 +42,10 @@ func TestWhenANodeKeepsABeat(t *testing.T) {
 		least, most time.Duration
 	}{
 		{"near peers", ms / 2, steady, 0, 0},
-		{"dear packets", 7 * ms / 2, steady, 5 * ms / 4, 7 * ms / 4},
-		{"near peers again", 3 * ms / 2, steady, 0, 0},
+		{"peers that are not far enough", 5 * ms / 2, steady, 0, 0},
+		{"dear packets", 7 * ms / 2, steady, longestBeat, longestBeat},
+		{"cheaper ones", 2 * ms, steady, 5 * ms / 4, 7 * ms / 4},
+		{"near peers again", 5 * ms / 4, steady, 0, 0},
 		{"another continent", 100 * ms, steady, longestBeat, longestBeat},
 		{"16 callers who wait there", 100 * ms, waiting(16, 100*ms), 0, 0},
 		{"16 who wait for dear packets", 5 * ms, waiting(16, 5*ms), 0, 0},
