@@ -751,6 +751,7 @@ Written by `go run ./tools/journal`.
 - [`redis-cli --bigkeys` failed, `--stat` showed no keys, and `--pipe` read some lines differently](bugs/redis-cli-modes-fail.md)
 - [The `incr` of django-redis lost concurrent increments](bugs/redis-libraries-miscount.md)
 - [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bugs/refusals-keep-each-other-alive.md)
+- [Commands that were refused behind a failure took all of a node's cores](bugs/refusals-take-all-cores.md)
 - [phpredis 6 returned other keys' values after a transaction with a command that Drover lacks](bugs/refused-member-shifts-replies.md)
 - [After a refused `MULTI`, phpredis's writes returned true and were lost](bugs/refused-multi-swallows-writes.md)
 - [A refused `SCAN` is a protocol error for `redis-cli` and redis-py 4](bugs/refused-scan-is-no-reply.md)

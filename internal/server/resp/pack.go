@@ -78,7 +78,7 @@ func (c *conn) submitOrPack(cmd *command, args [][]byte, together bool) {
 	for key := range cmd.keys {
 		cmd.busy = c.server.busy.use(key, c.listing.id, c.pipe.now) || cmd.busy
 	}
-	if !together && c.pack == nil || !c.mayPack(cmd) && (c.pack == nil || cmd.shape == literal) {
+	if (!together || c.pipe.barred) && c.pack == nil || !c.mayPack(cmd) && (c.pack == nil || cmd.shape == literal) {
 		c.sendPack()
 		c.pipe.submit(alone(cmd))
 		return

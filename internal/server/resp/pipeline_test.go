@@ -327,3 +327,32 @@ func (b *counting) StartFor(party admission.Party, req wire.Request, timeout tim
 	b.pushed.Add(1)
 	b.fake.StartFor(party, req, timeout, done)
 }
+
+func TestOnlyRefusalsBehindAFailureNeedASlot(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var replies atomic.Int64
+		d := open(t, func(d *frontend) {
+			d.refusing = make(chan struct{}, 1)
+			d.Observe = func(r Replies) { replies.Add(int64(r.Count)) }
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				return map[string]error{"down": router.ErrNotApplied}[string(req.Key)]
+			}
+		})
+		const behind = 100
+		d.refusing <- struct{}{}
+		barred := d.dial()
+		barred.send(append([]string{"GETDEL down"}, slices.Repeat([]string{"GETDEL k"}, behind)...)...)
+		barred.expect("-TRYAGAIN")
+		time.Sleep(time.Second)
+		if replies.Load() > 2 {
+			t.Errorf("with no slot, %d commands are refused", replies.Load())
+		}
+		d.dial().script("SET k v => OK\nGET k => 'v'")
+
+		<-d.refusing
+		barred.expect(slices.Repeat([]string{"-TRYAGAIN"}, behind)...)
+		d.refusing <- struct{}{} // A connection that waits for its client has none, nor needs one to go on.
+		barred.script("GET k => 'v'\nGETDEL k => 'v'\nGET k => nil")
+		<-d.refusing
+	})
+}

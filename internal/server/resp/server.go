@@ -133,6 +133,8 @@ type server struct {
 	matching chan struct{}
 	// counting holds a token for each stretch of ranges that a DBSIZE reads beside its own.
 	counting chan struct{}
+	// refusing holds a token for each reader that is refusing commands behind a failure. Those may have a quarter too.
+	refusing chan struct{}
 	promises quota.Promises
 }
 
@@ -148,6 +150,7 @@ func newServer(cfg Config) *server {
 	if cfg.ReplyBatcher == nil {
 		cfg.ReplyBatcher = new(ReplyBatcher)
 	}
+	quarter := max(1, runtime.GOMAXPROCS(0)/4)
 	if cfg.Connections == nil {
 		cfg.Connections = new(atomic.Int64)
 	}
@@ -155,7 +158,7 @@ func newServer(cfg Config) *server {
 		cfg.StopBy = time.Now
 	}
 	s := &server{
-		Config: cfg, pauses: newPauseWatch(), matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), counting: make(chan struct{}, countingTurns),
+		Config: cfg, pauses: newPauseWatch(), matching: make(chan struct{}, quarter), refusing: make(chan struct{}, quarter), counting: make(chan struct{}, countingTurns),
 		unstored: newUnstored(), roster: roster{listings: map[int64]*listing{}},
 		limits: limits{budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour},
 	}
