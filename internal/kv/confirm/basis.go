@@ -70,6 +70,11 @@ func (b *Basis) Only(counts func(ranges.ReplicaID) bool) *Basis {
 	return some
 }
 
+// Prefetch reads each of b's cache lines. Its result means nothing.
+func (b *Basis) Prefetch() int {
+	return len(b.supporters) + int(b.inlineReplicas[0].ID) + int(b.inlineSupporters[len(b.inlineSupporters)-1].id)
+}
+
 // Confirmed reports whether a majority has named its epochs in answer to something that left this node after mark, which is from liveness.Tracker.Mark.
 func (b *Basis) Confirmed(mark clock.Time) bool {
 	return b.majority(func(s supporter) bool { return s.peer.Confirms(s.epoch, mark) })

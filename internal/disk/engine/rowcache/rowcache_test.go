@@ -131,7 +131,7 @@ func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 			latest[n] = Row{Value: bytes.Repeat([]byte{byte(i)}, size), Found: true, Since: Version(i)}
 			c.Set(key, latest[n], Need(min(rng.IntN(4), 1)))
 		default:
-			c.PrefetchValues([]Key{key})
+			c.Prefetch([]Key{key})
 			if got, hit := c.Get(key, nil); hit {
 				hits++
 				if want, exists := latest[n]; !exists || !bytes.Equal(got.Value, want.Value) || got.Found != want.Found || got.Since != want.Since {
@@ -343,7 +343,7 @@ func BenchmarkGet(b *testing.B) {
 				for j := range keys {
 					keys[j] = nth(j, rand.IntN(rows))
 				}
-				c.PrefetchValues(keys[:prefetched])
+				c.Prefetch(keys[:prefetched])
 				for _, key := range keys {
 					c.Get(key, buf[:0])
 				}
