@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/clock/bubble"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/confirm"
@@ -118,4 +119,39 @@ func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 			t.Fatalf("%+v waits behind a stuck read", step)
 		}
 	}
+}
+
+func TestNoAnswerWaitsForTheBeatOfALoopThatHasEnded(t *testing.T) {
+	l := newTestLoop(t, new(idleStore))
+	l.meter, l.beat.fixed = newMeter(prometheus.NewRegistry()), longestBeat
+	stop := runLoop(t, l)
+	for l.beat.Length() == 0 {
+		l.wake()
+		time.Sleep(time.Millisecond)
+	}
+	stop()
+
+	bubble.Test(t, func(t *testing.T) {
+		listener, err := bubble.Listen()
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := transport.NewServer(listener, nil, nil, nil)
+		defer server.Close()
+		server.Activate(transport.Services{Self: transport.Identity{Cluster: 1, Node: 1}, Clients: &nativeFrontend{readPath: readPath{loop: l}}, Sends: &l.replies})
+		conn, err := transport.Dialer(bubble.Dial).DialFrom(t.Context(), 0, listener.Addr().String(), nil, transport.Identity{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		got := make(answers, 2)
+		put := &wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), ID: wire.WriteID{Session: 1, Seq: 1}, Stamp: 1}
+		if err := conn.Send(put, clock.Now().Add(time.Second), got); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(longestBeat)
+		if len(got) != 1 {
+			t.Fatal("the write has not been refused")
+		}
+	})
 }
