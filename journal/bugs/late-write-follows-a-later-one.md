@@ -9,7 +9,7 @@ The manual says that an unknown write may apply "until its deadline".
 
 **Cause.** The leader learns of lost time from heartbeats, and from the answers that confirm reads. Until the first of those arrives it judges deadlines by its own clock. Only reads wait for that word.
 
-**What was tried.** Every write waited for a follower's word from after its arrival (the commit "Try a witness for every write"). That passes the script, and costs each write a round trip between nodes.
+**What was tried.** Every write waited for a follower's word from after its arrival (`9ab34ef8`). That passes the script, and costs each write a round trip between nodes.
 Three nodes on three cores of a crowded machine, over loopback, with `SET`s through the Redis port, in three alternate runs:
 
 | | As it is | With a witness |
