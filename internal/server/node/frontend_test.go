@@ -145,7 +145,7 @@ func TestNoAnswerWaitsForTheBeatOfALoopThatHasEnded(t *testing.T) {
 		}
 		defer conn.Close()
 		got := make(answers, 2)
-		put := &wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), ID: wire.WriteID{Session: 1, Seq: 1}, Stamp: 1}
+		put := &wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), ID: wire.WriteID{Session: 1, Seq: 1}, Stamp: time.Second}
 		if err := conn.Send(put, clock.Now().Add(time.Second), got); err != nil {
 			t.Fatal(err)
 		}
