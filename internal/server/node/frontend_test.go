@@ -144,14 +144,16 @@ func TestNoAnswerWaitsForTheBeatOfALoopThatHasEnded(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		got := make(answers, 2)
+		got := make(answers, 3)
 		put := &wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), ID: wire.WriteID{Session: 1, Seq: 1}, Stamp: time.Second}
-		if err := conn.Send(put, clock.Now().Add(time.Second), got); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(longestBeat)
-		if len(got) != 1 {
-			t.Fatal("the write has not been refused")
+		for sent := 1; sent <= cap(got); sent++ { // The first answer leaves with the connection's credit.
+			if err := conn.Send(put, clock.Now().Add(time.Second), got); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(longestBeat)
+			if len(got) != sent {
+				t.Fatalf("write %d has not been refused", sent)
+			}
 		}
 	})
 }
