@@ -308,6 +308,7 @@ Written by `go run ./tools/journal`.
 - [An absurd age is read as a stamp](bugs/absurd-age-is-read-as-a-stamp.md)
 - [A slow leader made way each second, just before it would have turned to its full follower](bugs/accused-leader-spares-a-needed-follower.md)
 - [A key that a read had found expired came back](bugs/an-expired-key-comes-back.md)
+- [Answers waited for the beat of a loop that had ended](bugs/answers-wait-for-a-beat-that-has-ended.md)
 - [A `SET` ended as `UNKNOWN` although a later command of its key had been answered](bugs/applied-write-ends-unknown.md)
 - [A backup or a restore could go by the command's clock alone](bugs/backup-goes-by-one-clock.md)
 - [A backup fails for good when its credentials are away for a moment](bugs/backup-goes-on-unsigned.md)
