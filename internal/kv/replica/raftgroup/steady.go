@@ -1,11 +1,11 @@
 package raftgroup
 
 import (
+	"bytes"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/mutant"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
@@ -111,7 +111,7 @@ type ownEntry struct {
 func (g *Group) steadyPropose(data []byte) {
 	s := &g.steady
 	e := &ownEntry{term: uint64(s.term), index: uint64(s.last + 1)}
-	e.Term, e.Index, e.Data = &e.term, &e.index, codec.CloneInChunk(data)
+	e.Term, e.Index, e.Data = &e.term, &e.index, bytes.Clone(data)
 	(*g.scratch).entries[0] = &e.Entry
 	g.record(s.commit, (*g.scratch).entries[:])
 	(*g.scratch).entries[0] = nil
