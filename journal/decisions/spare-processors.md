@@ -49,3 +49,11 @@ On an idle machine, with three nodes on 3 cores each, 1.5 GB and a beat of 1 ms,
 **a p99.9 of 8.1 to 9.5 against 10.2 to 14.2.** The collector fills every idle processor, which is the likely cause.
 
 A lone caller meets no beat, and so none of this. **Left:** a node with near peers keeps no beat, and one that may not lower its niceness has no precedence. Both still have one spare processor only.
+
+## New nodes: huge pages take turns
+A later trace of a new node, which kept no beat, had up to five goroutines at once in `hugepage.Populate`, for the shards of its row cache and its heap. Its loop waited for up to 27 ms for a processor.
+A fresh page took 9 to 12 ms there, during which the kernel holds the address space's lock for reading. The advice before and after it needs that lock for writing, and took a median of 7 and 8 ms, where it takes microseconds alone.
+Those waits were 550 of the cache's 875 ms in such calls, in 2 s. **So callers now take turns at a mutex, where they hold no processor.** The gain was not measured, and no test shows it.
+
+**Left:** in the same trace about 75 of Pebble's calls of `calloc` a second took over 1 ms, and half a processor together. They probably wait for the same lock, as the C library's heaps grow.
+And in that run's seconds before the moves, a node's mean write took 13 ms in the samples that had both a collection and a compaction but no flush, against 5 to 6 in all others. Hosts took more in those samples too.
