@@ -8,7 +8,7 @@ So two loops did less than one would have.
 ## The options
 | Option | Verdict |
 |---|---|
-| Tend only at the end of a turn, and not after each step | On 12 real machines with no moves, the write p99 was 25.6 ms with it and 26.4 without, which is noise. The simulator checks the store's invariants after every step, and would have had to check less |
+| Tend only at the end of a turn, and not after each step (`f7deabba`) | On 12 real machines with no moves, the write p99 was 25.6 ms with it and 26.4 without, which is noise. The simulator checks the store's invariants after every step, and would have had to check less |
 | Spin at the gate | Not built. It spends the CPU that such a node lacks |
 | **Leave it to any loop that is in a step** | Chosen. That was the rule already for a step of over 500 µs, and that threshold is gone. The bound of 50 ms stays |
 
