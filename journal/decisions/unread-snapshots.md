@@ -23,6 +23,8 @@ and its files are written with `O_DIRECT`, in both layouts. The flag is set for 
 | Write through the cache, and drop the pages afterwards | It keeps the copy, and nothing says that the kernel hands out the same pages again |
 | Touch the memory beforehand | That is the same work, and a node joins when it is needed |
 
+On cloud machines the first two rows [then fell](what-a-snapshot-waits-for.md#on-cloud-machines-where-it-went-too-fast) to 13% and 10%, while two fifths more bytes arrived. For each byte that is a little under half of what they were.
+
 ## What it costs
 - A follower that is made leader soon after a growth warms from the disk, and not from memory. If its leader has died, its first reads go there too.
 - In Pebble part of the work is only put off. The first compaction of these tables reads them from the disk, into fresh pages. By then the node takes in no snapshots.

@@ -44,3 +44,26 @@ For a third of its time a snapshot was whole, and waited to share a commit. Chea
 | Write p99 during, ms | 9.2, 4.5, 4.2 | 4.5, 4.2, 5.9 |
 
 Haste does most of the work there, and the gain is for nodes that get none: the first run's. The p99 differs by less than the runs do.
+
+## On cloud machines, where it went too fast
+12 → 20 machines of 4 cores with 45 GB, one run each, on different hosts. Other changes came in between. No request failed.
+
+| | `c0f38f00` | `8bedc8d5`, with both changes |
+|---|---|---|
+| Snapshots a second into the mean new node; its cores | 36; 1.5 | 48; 1.6 |
+| Fresh pages for tables and rows, CPU seconds in four new nodes' profiles | 38.5 | 25.0, for two fifths more bytes |
+| Nine tenths had moved; all, s | 75; 100 | 58; 94 |
+| Write p99 before; until nine tenths had moved, ms | 36.6; 29.7 | 40.2; 46.3 |
+| The median second's, ms | 25.0; 26.4 | 29.4; **37.9** |
+| The hot range's, until then, ms | 191 | **557** |
+
+*Wrong guess:* that haste would keep the pace harmless once the slots no longer held it down. It took nodes to 58 a second with 0.7 cores idle, and the slowest writes paid.
+That gained next to nothing, since the last node ends a growth. It had 0.6 cores idle, a host that took 0.3, and all its slots in use, and took 20 to 39 a second.
+
+So haste now stops at half of the bytes that the cores allow. On 4 cores that is 100 MB a second, or 38 such snapshots: about the first run's pace, but from the start and for every node.
+**That has run only in a unit test.** Lowering the bytes for each core would have slowed large ranges too.
+
+## What is left
+- The hot range moves first, and its writes took up to 1.4 s for the first five seconds, against 0.35 s for two in the first run. We suspect its new nodes, whose memory is all untouched. It was not traced.
+- A new leader sends a range on through Pebble's block cache, whose fresh pages are 5% of its CPU. The heap's are another 5%.
+- Neither run was even when its moves ended. A node that was called slow, and the leader of the hot range, kept the leaders shifting for 25 s and for over 70.

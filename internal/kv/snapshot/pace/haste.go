@@ -32,8 +32,9 @@ type haste struct {
 	rested int
 }
 
-// step takes a window's delay, which is zero if no move was timed, and how many snapshots a second it began.
-func (h *haste) step(delay time.Duration, began float64, queueStands bool) {
+// step takes a window's delay, which is zero if no move was timed, how many snapshots a second it began,
+// and by what factor the bytes that arrived could have been more.
+func (h *haste) step(delay time.Duration, began, roomForBytes float64, queueStands bool) {
 	if delay == 0 {
 		h.rested++
 		if h.rested >= longRest {
@@ -47,7 +48,7 @@ func (h *haste) step(delay time.Duration, began float64, queueStands bool) {
 		h.usual += (float64(min(delay, 2*harmful)) - h.usual) / float64(h.seen)
 	}
 	allowed := min(max(tolerated*h.usual, h.usual+float64(leeway)), float64(harmful))
-	change := min(max(math.Pow(allowed/float64(delay), damping), mostFall), mostRise)
+	change := max(min(math.Pow(allowed/float64(delay), damping), roomForBytes, mostRise), mostFall)
 	if queueStands {
 		change = mostFall
 	}

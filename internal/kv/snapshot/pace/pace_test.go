@@ -287,7 +287,7 @@ func hurry(c *Controller, d time.Duration, see func(perS float64) Window) (perS 
 	past := []float64{c.Pace().Snapshots, c.Pace().Snapshots, c.Pace().Snapshots} // Lateness is that old.
 	for range windows {
 		w := see(past[0])
-		w.Load, w.Cores, w.Began = busy, 4, cmp.Or(w.Began, c.Pace().Snapshots)
+		w.Load, w.Cores, w.Began = busy, cmp.Or(w.Cores, 4), cmp.Or(w.Began, c.Pace().Snapshots)
 		past = append(past[1:], w.Began)
 		c.Step(w)
 		perS, delay = perS+w.Began/float64(windows), delay+w.Lateness/windows
@@ -307,6 +307,21 @@ func TestSmallSnapshotsGoAsFastAsClientsCanBear(t *testing.T) {
 			if perS < free || delay > usual*13/10 {
 				t.Errorf("where %v a second cost nothing, %.0f begin, and the delay goes from %v to %v", free, perS, usual, delay)
 			}
+		}
+	}
+}
+
+func TestHasteKeepsToHalfOfTheBytesThatTheCoresAllow(t *testing.T) {
+	for _, c := range []struct {
+		cores       int
+		bytes, want float64
+	}{{4, 2.6e6, 38.5}, {4, 0.5e6, 200}, {8, 2.6e6, 77}, {1, 1e6, 80}, {4, 8e6, steadySnapshots}} {
+		var node Controller
+		perS, _ := hurry(&node, 3*time.Minute, func(float64) Window {
+			return Window{Lateness: time.Millisecond, Cores: c.cores, In: Rate(node.Pace().Snapshots * c.bytes)}
+		})
+		if perS < 0.95*c.want || perS > 1.05*c.want {
+			t.Errorf("%+v: %.1f a second", c, perS)
 		}
 	}
 }
