@@ -42,9 +42,47 @@ The meters of `fitness` go on being fed, and `AllWell` stands in for their revie
 
 With all five changes, 526 of 530 runs of the simulator's scripts have the same trace as before, line for line. The others first differ in when a turn comes, by under 0.1 ms. `TestLoad`'s growth and starved node have the same digests.
 
+## All together
+**We aimed to halve the loops' time, and it fell by a quarter.** These are `b746082e` and `ee0b138e`, side by side in one cluster, in µs for a write.
+
+| Writes a second | The loops | Of that, prefetching and the turns | The whole node |
+|---|---|---|---|
+| 25,000 | 64.2 → 48.3, 48.3 | 44.6 → 29.5, 30.0 | 135 → 116, 116 |
+| 25,000, again | 55.3 → 41.2, 43.0 | 40.3 → 26.8, 28.3 | 106 → 94, 97 |
+| 15,000 | 83.2 → 61.8, 63.8 | 55.5 → 36.7, 38.0 | 157 → 138, 137 |
+
+On twelve real machines with 45 GB, prefetching and the turns took 35.2 µs in a run without these changes, and 27.2 in one of `8bedc8d5`. That has other changes too, and all else in its loops was 28% dearer, for a reason that was not found.
+So its loops fell only from 51.9 to 48.6.
+
+`BenchmarkWrite`, three times each in turns, on a host whose speed varied by a third:
+
+| CPU, µs | Before | After |
+|---|---|---|
+| `cold` | 26.8, 37.2, 29.1 | 24.1, 32.7, 25.4 |
+| `cold-lagging` | 41.1, 51.3, 38.1 | 31.1, 46.4, 31.8 |
+| `conditional` | 29.4, 43.9, 29.5 | 36.1, 30.6, 27.8 |
+| `hot` | 6.7, 7.5, 7.3 | 6.3, 9.7, 7.5 |
+| `alone` | 28.0, 38.3, 27.0 | 29.1, 38.1, 30.8 |
+
+A lone caller may so pay a microsecond or two for prefetches that it does not need. A write runs as many statements as before, since prefetching spends what calm saves.
+
+**With 60% of the writes the loops take 80 to 90% of the CPU,** going by those runs. That is not periodic work for each replica: the functions of meters and of notices of commits take under 1% of the loops, and scans for size 1% of a real node.
+A round's system calls cost the same however little it has to do, and its code and tables are cold for fewer writes.
+
+## Why there are no frames
+The design was to send each peer one frame in a beat, with one acknowledgement, from a flat table. Most of what that would save was misses, which prefetching has taken.
+
+Commit `8d738618` measures the rest of an acknowledgement. One follower of each range sends none, and its leader takes the other's word for it, which is unsafe.
+The node that then sent almost none spent 0.7 µs less on releasing and sending than the one that sent all. With prefetching and the receiver's side, we estimate that frames would save 2 to 3 µs of 45.
+The loops' whole time could not show it, since that run and the next differed by a seventh. That is not worth a new format, with a new way to commit.
+
+What is left is flat. In µs: system calls 5.4, prefetching 4.5, allocating 3.8, the log's checksums and sectors 2.2, the engine's layer 1.8, replies 1.3, encoding messages 1.2, and alarms 0.7.
+
 ## What failed
 | Trial | Result |
 |---|---|
 | Steps of 32 visits in place of 8, so that more misses overlap | 46.2 → 47.1. What is prefetched no longer fits the first cache |
 | Sending each message as it is made, with no outbox | It was not measured apart from the second row. It changes the order of the simulator's draws, and so gives up the comparison of traces. Two tests that pass by their draw then failed: `TestLoad/starved`, and the script `drain_to_a_disk_at_its_limit_ends`, which failed in 4 draws of 40 with it and in 1 without |
 | A period's first read wakes no leader whose meter runs | It spares at most 729 Advances a second of about 40,000, which the method cannot see. It redraws the seeds too: `TestLoad/growth` then failed in seeds 1 and 31 of 40, and without it in 31. Seed 1 was not traced, but its symptom is that of [an open bug](../bugs/sudden-load-on-a-weak-leader.md) |
+| Payloads in shared chunks of 32 KiB (`976c3661`) | 43.8 → 41.9, and allocating 3.9 → 2.7. But an entry that waits, as for a learner, pins its chunk, and no limit counts that |
+| Prefetching the next kilobyte of the log's frame, and of a peer's buffer | The copies took 0.6 less, prefetching 0.3 more, and the sum did not fall |
