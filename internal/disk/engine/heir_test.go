@@ -154,6 +154,11 @@ func BenchmarkHeir(b *testing.B) {
 		Must(b, h.db.CatchUp())
 		h.db.AwaitIdle()
 	}
+	cpu = cpuTime()
+	for _, id := range h.order[:h.leads] {
+		Must(b, h.db.Measure(1, h.span(id), func([]byte, int) bool { return true }))
+	}
+	b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(h.leads), "µs/measure")
 	b.ReportMetric(float64(warming.Microseconds())/trades, "µs/trade")
 	b.ReportMetric(float64(reading)/trades/readsInTrade, "ns/read")
 	b.ReportMetric(100*float64(misses)/trades/readsInTrade, "%missed")

@@ -96,6 +96,7 @@ const (
 type storedPairs struct {
 	it      *pebble.Iterator
 	shelved *shelf.View
+	listed  *listedPairs // If set, it spares the iterator most of a walk for lengths.
 }
 
 func (db *DB) pairsOf(space Space, span ranges.Span) (storedPairs, error) {
@@ -111,6 +112,9 @@ func (db *DB) pairsOf(space Space, span ranges.Span) (storedPairs, error) {
 func (s storedPairs) each(how walk, visit func(pair) (more bool, err error)) (err error) {
 	if s.shelved != nil {
 		return s.close(s.eachShelved(how, visit))
+	}
+	if s.listed != nil {
+		return s.close(s.listed.each(s.it, visit))
 	}
 	first, next := s.it.First, s.it.Next
 	if how == backward {

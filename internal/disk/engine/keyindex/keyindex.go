@@ -190,6 +190,22 @@ func (x *Index) Find(space uint32, key []byte) *Page {
 	return nil
 }
 
+// Covering returns the pages that together cover all of span, or else nil.
+func (x *Index) Covering(space uint32, span ranges.Span) (pages []*Page) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	i, covered := x.locate(space, []byte(span.Start))
+	for ; covered; i++ {
+		pages = append(pages, x.pages[i].page)
+		end := x.pages[i].page.Span.End
+		if end == "" || span.End != "" && span.End <= end {
+			return pages
+		}
+		covered = i+1 < len(x.pages) && x.pages[i+1].space == space && x.pages[i+1].start == end
+	}
+	return nil
+}
+
 // PlaceOf returns the place of key's value, and whether a page covers key.
 func (x *Index) PlaceOf(space uint32, key []byte) (_ Place, covered bool) {
 	page := x.Find(space, key)

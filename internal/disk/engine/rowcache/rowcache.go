@@ -252,6 +252,16 @@ func (c *Cache) Peek(key Key, buf []byte) (_ Row, known bool) {
 	return p.read(buf)
 }
 
+// Length is Peek for a caller that needs only the length of a value. found is false too for a key that is not cached.
+func (c *Cache) Length(key Key) (_ int, since Version, found bool) {
+	p := c.lock(key)
+	defer p.mu.Unlock()
+	if p.slot == nil || field(p.row, valueLengthAt) == noValue {
+		return 0, 0, false
+	}
+	return field(p.row, valueLengthAt), Version(binary.LittleEndian.Uint64(p.row[sinceAt:])), true
+}
+
 func (p *place) read(buf []byte) (_ Row, known bool) {
 	if p.slot == nil {
 		return Row{Value: buf}, false
