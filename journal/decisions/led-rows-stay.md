@@ -50,6 +50,8 @@ Figures are CPU time on a crowded machine, one run each, unless they say otherwi
    Such a node took its leaders cold, and called them warm. It showed when `BenchmarkHeir` was run with 300 ranges, whose files pass that bound half way: 3.4% of reads missed in spite of 1 to 3.
    The lists know how much is spare. With a bound of an eighth of the cache 0.72% missed, and with a thirty-second **0.38%.** Warming then displaces only such rows, however large the store is.
 5. **Leaders decide [behind unapplied entries](conditional-writes.md#later-deciding-behind-unapplied-entries),** which spares followers most of their reads.
+6. **A scan for a range's size goes by the caches** (`listedpairs.go`), if the key index lists all of it. Places and rows have the lengths, and an iterator of the same moment seeks the rest.
+   Running nodes chose either way at random: 1.04 ms of CPU a scan (477 of them), against 1.74 (508). `BenchmarkHeir` shows no gain, 0.80 against 0.75, since its keys have few old versions and each large value costs a seek.
 
 On an idle machine, in turns, three times each, with 300 ranges:
 
@@ -58,6 +60,27 @@ On an idle machine, in turns, three times each, with 300 ranges:
 | Reads that miss, % | 6.46, 6.47, 6.43 | 3.47, 3.46, 3.45 (see 4) |
 | A trade of leaders, ms of CPU | 8.6, 7.1, 8.9 | 5.9, 5.8, 6.4 |
 | A leader of a cold node, ms of CPU | 10.6, 10.1, 12.3 | 7.1, 7.7, 7.8 |
+
+Twelve cloud machines of 4 cores then ran the reference load for 270 s, with 1, the first half of 2, and 3, beside a run from before. The builds differ in more than this, and leaders changed far less in the second, so it flatters warming.
+
+| | Before | After |
+|---|---|---|
+| Reads of files, for each get | 0.041 | 0.014 |
+| Clients' misses, of the CPU | 2.1% | 1.2% |
+| Warming | 2.7% | 0.1% |
+| The key index, at commits | 2.3% | 1.2% |
+| Followers' reads | 1.2% | 1.8% |
+
+A node missed 100 to 190 gets and 12 scans a second, of 32,000 reads. By the profile four fifths of the gets' time was followers', which 5 came too late for.
+
+## What lost
+**Prefetching all of a read's lease, its overlay's node and its value** (`6c934ef1`, reverted in `bb6f74f0`). `BenchmarkGet` fell from 0.57 µs to 0.34 in batches of four, and from 0.47 to 0.40 in batches of sixteen.
+On running nodes hits took 8.4, 7.4 and 5.8% of the CPU, against 9.4, 7.2 and 7.5. With one build that chose at random for each batch, they took 2.71 and 3.24 s, against 3.05 and 3.05. The wait mostly moves into the prefetch.
+
+## What is left
+- **A hit costs 2.5 to 3 µs,** which is 6% of a node. It is about nine misses in the processor's cache, of which none stands out.
+- **A single miss is no cheaper:** about 200 µs on those machines for a key that is not listed, most of it in opening an iterator on a table of each level. Misses are rare now, and so find nothing in the processor's cache.
+- **A value of over 16 KB always misses,** and so does a scan that meets one. Those are most of what clients still miss.
 
 ## What was not built
 | Option | Why not |
