@@ -73,11 +73,23 @@ Twelve cloud machines of 4 cores then ran the reference load for 270 s, with 1, 
 
 A node missed 100 to 190 gets and 12 scans a second, of 32,000 reads. By the profile four fifths of the gets' time was followers', which 5 came too late for.
 
+A growth from 12 to 20 of those machines, with 1 to 5, showed less. Followers' reads were gone, at 0.1% or less. But nodes were called slow by turns, and leaders kept moving:
+
+| Six old nodes | Before the moves | During them |
+|---|---|---|
+| Warming and cooling, of the CPU | 7.3% | 5.9% |
+| Clients' misses | 4.5% | 3.7% |
+
+**At about 1,600 leaders the cache still loses led rows.** One node went from 1,517 to 1,606, and from 91 missed gets a second to 717, which took minutes to ebb. Another went to 1,628 and lost none.
+The profiles have the ring turning under warming, so no spare place was left. We did not trace whether the cache was truly full, or held rows that are no longer led and in no list:
+`Cool` does nothing while the cache has room, and passes over keys that the index does not list, as after a preload.
+
 ## What lost
 **Prefetching all of a read's lease, its overlay's node and its value** (`6c934ef1`, reverted in `bb6f74f0`). `BenchmarkGet` fell from 0.57 µs to 0.34 in batches of four, and from 0.47 to 0.40 in batches of sixteen.
 On running nodes hits took 8.4, 7.4 and 5.8% of the CPU, against 9.4, 7.2 and 7.5. With one build that chose at random for each batch, they took 2.71 and 3.24 s, against 3.05 and 3.05. The wait mostly moves into the prefetch.
 
 ## What is left
+- **A trade of leaders still costs 6 to 10 ms of CPU,** a fifth or a quarter of it for cooling. Leaders that move less would save more than cheaper warming can.
 - **A hit costs 2.5 to 3 µs,** which is 6% of a node. It is about nine misses in the processor's cache, of which none stands out.
 - **A single miss is no cheaper:** about 200 µs on those machines for a key that is not listed, most of it in opening an iterator on a table of each level. Misses are rare now, and so find nothing in the processor's cache.
 - **A value of over 16 KB always misses,** and so does a scan that meets one. Those are most of what clients still miss.
