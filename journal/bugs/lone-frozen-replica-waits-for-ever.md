@@ -15,4 +15,4 @@ A waiting replica learns of its range's end from another node's tombstone, or fr
 | `Merge` names the right range, and the left one's nodes write a tombstone for it, which `askAround` then finds | Likely right, and not built. It is a new format of an entry, and so waits for the cluster's version |
 
 **Test.** The script `merge_ends_a_lone_replica_that_has_not_heard`. It fails alike at `88259ad7`, so 0.5.0 has the bug. On one node the same steps pass.
-The seed is listed in `openSeeds`, so that the gate lets this one symptom of this one seed pass. Delete that list with the fix.
+The gate let that one symptom of that one seed pass, until other changes redrew the seed. None of its seeds shows the bug now, and none is excused.

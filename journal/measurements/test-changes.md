@@ -1428,7 +1428,7 @@ An independent check of the lines that were removed from fault tests and checker
 | Where | Change | Verdict |
 |---|---|---|
 | `sim/excused_test.go` | Deleted, with the kept bug `weights-have-no-budget` | **Looser, by [design](../decisions/relief.md).** Run again, it has both late nodes called slow where it demands one. Nothing now bounds how many are. What the bound was for, that relief overloads no heir, has `TestReliefOverloadsNoHeir`. Not restored |
-| `openSeeds` | One seed may end with one symptom | **Looser.** That run stops before its history is checked. The bug is real and [open](../bugs/lone-frozen-replica-waits-for-ever.md), and its script fails as expected. Any change of the protocol redraws the seed |
+| `openSeeds` | One seed may end with one symptom | **Looser, and restored.** That run stopped before its history was checked. The bug is real and [open](../bugs/lone-frozen-replica-waits-for-ever.md), and its script fails as expected. Later changes redrew the seed, so the list is gone |
 | `sim/reads.go` | Reads have a horizon | As strict. It models the node's read path, and has the same conditions as `node/reads.go`. Every answer is still checked |
 | `sim/history.go` | `holdToDeadline` | Stricter for runs with slow or drifting clocks, whose deadlines were not checked at all. The same for others |
 | `sim/cascade_test.go` | 9 for `maxNodes` | The same, since that was 9 |
@@ -1447,3 +1447,7 @@ An independent check of the lines that were removed from fault tests and checker
 - The tests of `server/messages` [run in virtual time](../bugs/a-stall-failed-the-test-of-held-offers.md).
 
 Neither has another load, limit or count. An independent reader found the first as strict about folds. The second awaits a verdict.
+
+`TestShelvesThatHaveFilledTheirDiskGiveBackWhatIsDeleted` [writes on until the engine has seen its disk full](../bugs/a-test-of-full-shelves-starves-in-the-gate.md). **Verdict** of an independent reader on `8bedc8d5`: as strict.
+
+`TestTwoSlowDisksElectALeaderInTime` is unchanged, and has the least to spare. In 50 runs on crowded cores its slowest case mostly took 4.5 s at most, which is 1.3 s and eight syncs. It failed once, at 5.5 s, when the machine had over three runnable threads to a core.

@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -136,11 +135,6 @@ var openLoadBugs = map[string][2]string{
 	"surge": {"overload-ends-redis-writes-unknown", "writes as unknown"},
 }
 
-// openSeeds have been traced to an open bug, which has a script of its own. Any other failure of theirs counts.
-var openSeeds = map[uint64]struct{ name, symptom string }{
-	MergingSeeds + 39: {"lone-frozen-replica-waits-for-ever", "n1 is still in doubt"},
-}
-
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Runs leave much garbage and keep nothing.
 	var (
@@ -162,9 +156,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 		if r.Counts[slowElection] > 0 {
 			t.Logf("seed %d: %s", seed, slowElection)
 		}
-		if bug, open := openSeeds[seed]; open && r.Violation != nil && strings.HasSuffix(r.Violation.Error(), bug.symptom) {
-			t.Logf("seed %d shows the known bug %s: %v", seed, bug.name, r.Violation)
-		} else if r.Violation != nil {
+		if r.Violation != nil {
 			failed++
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
