@@ -27,7 +27,7 @@ Looking for more, we found options of later versions (`SET IFNE`, `XADD KEEPREF`
 
 **Cost.** A misspelt command now discards its script too, where Redis keeps the part before it. An option or a function of a future Redis must be added to its list.
 
-That test ran 178 scripts beside Redis, and found nine more that failed here alone. `rawget` of `_G` and `getmetatable` of a library now answer as there. `rawget` of a missing function, JSON that ends in a zero byte,
-and numbers that only Redis reads (`INCRBYFLOAT k 0x10`, a bound with a leading blank, `HSCAN k -1`) count as lacking. `pairs(_G)` is still empty, which raises nothing.
+That test ran 178 scripts beside Redis, and found nine more that failed here alone. `rawget` and `pairs` of `_G`, and `getmetatable` of a library now answer as there. `rawget` of a missing function, JSON that ends in a zero byte,
+and numbers that only Redis reads (`INCRBYFLOAT k 0x10`, a bound with a leading blank, `HSCAN k -1`) count as lacking.
 
 **Tests.** `TestAMissingSubcommandOrFunctionLeavesAScriptWithoutEffect` and `TestAMissingSubcommandOrOptionDiscardsItsTransaction` failed before. `TestAScriptThatFailsAsItWouldInRedisKeepsWhatItHasDone` and `TestAScriptThatDoesWithoutSomethingKeepsItsOwnErrorAndItsWrites` hold the other side.

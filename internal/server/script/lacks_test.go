@@ -32,3 +32,9 @@ func TestWhatIsLeftOutIsWhatRedisHas(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGlobalsCanBeListed(t *testing.T) {
+	if reply, err := runWith(t, new(host), "local all = {} for k, v in pairs(_G) do all[k] = v end return all.redis == redis and all.KEYS == KEYS"); reply != ":1\r\n" {
+		t.Errorf("it gives %q, %v", reply, err)
+	}
+}

@@ -65,6 +65,14 @@ func (m *machine) module(name string, functions map[string]lua.LGFunction) *lua.
 	return t
 }
 
+// contentsOf returns the table that has what t shows. Only _G has nothing of its own.
+func (m *machine) contentsOf(l *lua.LState, t *lua.LTable) *lua.LTable {
+	if t == l.Env {
+		return m.globals
+	}
+	return t
+}
+
 func original(module *lua.LTable, name string) lua.LGFunction {
 	return module.RawGetString(name).(*lua.LFunction).GFunction
 }
@@ -92,10 +100,7 @@ func (m *machine) openBase(base *lua.LTable) {
 			return original(base, "getmetatable")(l)
 		},
 		"rawget": func(l *lua.LState) int {
-			t := l.CheckTable(1)
-			if t == l.Env {
-				t = m.globals
-			}
+			t := m.contentsOf(l, l.CheckTable(1))
 			value := t.RawGet(l.CheckAny(2))
 			m.missed = m.missed || value == lua.LNil && m.frozen[t]
 			return push(l, value)

@@ -47,7 +47,7 @@ func (m *machine) markSparse(t *lua.LTable) {
 
 // next may be given a key that table.remove has cut off the array. The library's would then skip a field.
 func (m *machine) next(l *lua.LState) int {
-	t, key := l.CheckTable(1), l.Get(2)
+	t, key := m.contentsOf(l, l.CheckTable(1)), l.Get(2)
 	if i := indexOf(key); i > 0 && t.RawGetInt(i) == lua.LNil {
 		if last := t.Len(); last == 0 {
 			key = lua.LNil
