@@ -17,4 +17,4 @@ We feared a receipt from a later term whose leader never had that write. There i
 **What no rule can tell.** If the voter lacks a write that did give a deadline, one date is all that vouches for the outage. The disks are then the same as if the leader had been frozen for that long before the write, and its date had jumped at a quick reboot. The key would be early in that history, so it is late in this one.
 
 **Test.** The script `lagging_voter_vouches_for_the_last_deadline` failed before.
-Three scripts used a plain write as the last one, and no longer caught their kept bugs. In two it now has a time to live. `first_write_of_a_term_waits_for_receipts` runs at cluster version 0.5.0, the last that needs that wait for plain writes.
+Three scripts used a plain write as the last one, and no longer caught their kept bugs. In two it now has a time to live. `first_write_of_a_term_waits_for_receipts` runs at cluster version 0.5.0, the last that needs that wait for plain writes. `first_deadline_of_a_term_waits_for_receipts` is its twin for later ones.
