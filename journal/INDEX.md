@@ -271,6 +271,7 @@ Written by `go run ./tools/journal`.
 - [phpredis returns `false` for a failed command that answers with an array](bugs/phpredis-returns-false-for-a-failed-array.md)
 - [The simulator has found silences that were never traced](bugs/rare-silences.md)
 - [`recover` leaves out the surviving log of a range that was never sealed](bugs/recover-omits-an-unsealed-part.md)
+- [A restore with `--add` can still bring back a deleted key](bugs/restore-with-add-revives-keys.md)
 - [A restore with `--add` shows parts of transactions](bugs/restore-with-add-shows-parts.md)
 - [A damaged node without room for its salvage does not start](bugs/salvage-waits-for-room.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bugs/starved-nodes-fail-requests.md)

@@ -7,7 +7,8 @@ By reading: a part that was loaded again, after a failure or by a resume, also b
 
 **Fix for an empty target.** A backup does not know which keys a transaction wrote, so only all keys at once will do. The restore splits at the prefix's bounds, and closes the ranges between them with the gate of a whole restore.
 That gate already passes through splits, merges and recoveries. Its number says that it is only a fence, which scans and backups pass, since one closed prefix must not end a cluster's `SCAN` or its nightly backup.
-The number that opens it is first put into the record of whole restores. So `--dismiss` of any version opens it, and so does a recovery for a range that it rebuilds from a closed copy.
+The number that opens it is first put into the record of whole restores. So `--dismiss` of any version opens it, and so does a recovery for a range that it rebuilds from a copy with an earlier fence.
+At first it opened the latest too, and an independent test saw a half-loaded target serve after `recover`. That one now stays: `TestARecoveryLeavesAHalfRestoredPrefixClosed`.
 The record says when the opening begins, and nothing is loaded after that.
 
 **Fix for `--add`.** Its target is in use, and stays open. Each batch of up to 512 keys commits with a receipt, on the condition that this is absent, so no later try writes them again. The receipts are deleted at the end.

@@ -278,6 +278,9 @@ func (b *builder) install(ctx context.Context, old *statemachine.State, span ran
 		state.Term = ranges.Term(desc.Generation)
 	} else {
 		state.Access.Gate = max(old.Access.Gate, b.job.Gate)
+		if fence := old.Access.Gate; fence.Fences() && fence.Opened(0) == b.job.Gate { // That was recorded before the fence, and says nothing of its end.
+			state.Access.Gate = fence
+		}
 		state.SetEdges(statemachine.Edges{EndEra: b.job.endEra(span.End), Keep: old.Edges().Keep})
 	}
 	records := state.Records()

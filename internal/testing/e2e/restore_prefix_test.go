@@ -306,6 +306,56 @@ func TestARestoreWithAddShowsNoPartOfATransaction(t *testing.T) {
 	}
 }
 
+func TestARestoreWithAddRevivesNoKeyThatAClientHasMadeAndDeleted(t *testing.T) {
+	needsCores(t, 2)
+	if knownbug.Expect(t, "restore-with-add-revives-keys", "the deleted key is back") {
+		return
+	}
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	db := c.port(c.Node(0))
+	c.store(dataset{"s/1": "saved"})
+	c.run("backup", "--to", s3URL)
+	held, release := holdLoads(t, server, 0)
+	restore := c.inBackground("restore", "--from", s3URL, "--prefix", "s/", "--into", "undo/", "--add")
+	restore.await(t, held)
+	db.says("OK", "set", "undo/1", "a client's")
+	db.says("1", "del", "undo/1")
+	release()
+	restore.succeeds(t)
+	if _, back := c.contents()["undo/1"]; back {
+		t.Error("the deleted key is back")
+	}
+}
+
+func TestARecoveryLeavesAHalfRestoredPrefixClosed(t *testing.T) {
+	needsCores(t, 2)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Dir: localtest.MemoryDir(t)}))
+	c.store(dataset{"s/1": "saved"})
+	c.run("backup", "--to", s3URL)
+	c.sound()
+	held, release := holdLoads(t, server, 0)
+	args := []string{"restore", "--from", s3URL, "--prefix", "s/", "--into", "undo/"}
+	restore := c.inBackground(args...)
+	restore.await(t, held)
+	restore.kill()
+	release()
+	c.soundButClosed()
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	eventually(t, func() error {
+		_, err := c.Node(0).Run(testContext(t), "recover", lostFlag(c.Node(1).ID(), c.Node(2).ID()), "--yes")
+		return err
+	})
+	db := c.port(c.Node(0))
+	db.says("saved", "get", "s/1")
+	db.isFenced("del", "undo/1")
+	_, err := c.Node(0).Run(testContext(t), args...)
+	check(t, err)
+	db.says("saved", "get", "undo/1")
+}
+
 // Clients may have come to some ranges, so it loads nothing again.
 func TestARestoreOfAPrefixThatIsInterruptedAsItOpensRevivesNoKey(t *testing.T) {
 	needsCores(t, 2)
