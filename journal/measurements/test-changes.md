@@ -1451,3 +1451,18 @@ Neither has another load, limit or count. An independent reader found the first 
 `TestShelvesThatHaveFilledTheirDiskGiveBackWhatIsDeleted` [writes on until the engine has seen its disk full](../bugs/a-test-of-full-shelves-starves-in-the-gate.md). **Verdict** of an independent reader on `8bedc8d5`: as strict.
 
 `TestTwoSlowDisksElectALeaderInTime` is unchanged, and has the least to spare. In 50 runs on crowded cores its slowest case mostly took 4.5 s at most, which is 1.3 s and eight syncs. It failed once, at 5.5 s, when the machine had over three runnable threads to a core.
+
+## From `c0f38f00` to `d472a40f`
+Another independent reader went through these.
+- `TestFoldsGoAtAnEvenPace` is as strict about folds. No test covers the pace of surveys.
+- **Weaker, and restored:** `TestWarmingNeverCachesAStaleRow` went from a quarter of small values to a hundredth. It now runs its rounds with each share, and passed 21 runs.
+- The pace of middling snapshots, `TestOnlySilenceEndsATransfer`, the tests of restores and `TestWhenANodeKeepsABeat` changed with the product.
+
+### Tests of the simulator that pass by their draw
+The gate's draws are fixed, so these cannot fail there by chance. But any change of the protocol redraws them. [They were seen in two trials](../decisions/cold-replicas.md), and none has been traced.
+
+| Test | Fails |
+|---|---|
+| `TestLoad/growth` | In 1 seed of 40, and in 2 with one trial. One has the symptom of [an open bug](../bugs/sudden-load-on-a-weak-leader.md) |
+| The script `drain_to_a_disk_at_its_limit_ends` | In 1 draw of 40, and in 4 with the other trial |
+| `TestLoad/starved` | With that trial. How often is not known |
