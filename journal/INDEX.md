@@ -194,6 +194,7 @@ Written by `go run ./tools/journal`.
 - [Every scenario of the check from outside, on 0.3.0](measurements/final-check-of-0.3.0.md)
 - [The first runs of `crowd` and `zones`](measurements/first-crowd-and-zones.md)
 - [Flood: ranges of 256 MB on capped disks and links](measurements/flood.md)
+- [The reference case on 4 cores, after the work on speed](measurements/full-after-the-work-on-speed.md)
 - [The reference case on 80 cloud VMs of 4 cores](measurements/full-on-four-cores.md)
 - [The reference case on 80 cloud VMs of 6 cores](measurements/full-on-six-cores.md)
 - [`full` at full size](measurements/full-size.md)

@@ -33,6 +33,9 @@ Independent tests of 0.5.0 found lost data and wrong answers, most of them at th
 | [Relief spares its heirs](decisions/relief.md), and [its runs at full size](measurements/full-on-six-cores.md) | A growth with CPU to spare failed 2.6 million requests |
 | [A lease on grants](decisions/leased-grants.md), and [veiled routes](decisions/veiled-routes.md) | A withdrawn grant still worked, and routes showed other teams' keys |
 | [Every visit to a replica is cold](decisions/cold-replicas.md) | The loops took a third of a node, and mostly waited for memory |
+| [Led rows stay](decisions/led-rows-stay.md) | Reads missed the cache although their data fitted |
+| [What a snapshot waits for](decisions/what-a-snapshot-waits-for.md) | The moves took 3.8 times their limit |
+| [Longer beats](decisions/longer-beats.md), and [the run at full size on 4 cores](measurements/full-after-the-work-on-speed.md) | A quarter of a node's CPU went by frames and rounds, whatever the load |
 | [Fewer compactions](decisions/fewer-compactions.md), and [Pebble stays the default](decisions/the-default-layout.md) | Storage's writes took 29% of a node's CPU, in bursts of a core |
 
 ## The key decisions of 0.5.0

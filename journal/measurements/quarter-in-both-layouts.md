@@ -43,3 +43,25 @@ Neither led to a run, and both count as runs that were started.
 | On Pebble, on other machines, with 16 loaders in place of 4, seed 703 | One node's storage fell behind, and all loaders gave up likewise. With 4 at a time the same machines loaded in 140 s |
 
 In both, one overloaded node left some write without a turn for 10 s. That is [a fault of admission](../../docs/limits.md#overload), and is open.
+
+## Three builds on the same machines
+Twelve other machines took each build in turn, once, from empty directories. Their floor was the same: 6.6 and 9.9 ms. These are the second minute of steady load, with no moves, and latencies are those of the median second. No request failed.
+
+| | `c0f38f00` | `8bedc8d5` | `d6900d68` |
+|---|---|---|---|
+| What it adds | | [Cheaper loops](../decisions/cold-replicas.md), [fewer compactions](../decisions/fewer-compactions.md), [led rows stay](../decisions/led-rows-stay.md), [spare processors](../decisions/spare-processors.md) | [Longer beats and turns](../decisions/longer-beats.md) |
+| Order of the runs | Second | First | Third |
+| **A node's cores;** the busiest's | **1.35;** 1.59 | 1.30; 1.66 | **1.21;** 1.69 |
+| Its machine's idle cores | 1.36 | 1.31 | 1.55 |
+| Write p50; **p99,** ms | 9.4; **33.5** | 8.3; 28.8 | 9.3; **28.1** |
+| Read p50; p99, ms | 3.1; 17.6 | 2.9; 14.9 | 2.8; 12.1 |
+| Syncs a second | 718 | 802 | 621 |
+| CPU seconds in six profiles of 20 s: the loops; compactions | 60; 20 | 49; 15 | 47; 13 |
+
+So a node takes a tenth less, and p99 is a sixth lower. That is one run of each, and the hosts drift. **The busiest node gained nothing.** We infer that a slow machine is given leaders until it is late again, and so stays at its edge.
+*Wrong guess:* that a fifth off the loops and a third off compactions would add up to far more. They were 40% and 13% of a node, and the scheduler and the pools of readers took a little more than before.
+
+`8bedc8d5` then [grew to 20](../../docs/results/quarter-45gb-8bedc8d5.json), seed 706, and failed no request. Nine tenths moved in 58 s, against 76, but all of them only in 96, and write p99 went from 40 to 46 ms.
+So [the pace was capped](../decisions/what-a-snapshot-waits-for.md). It did not stay even in the 160 s that the load went on: three nodes were relieved and given leaders by turns.
+
+Two more runs, without moves, tried settings of the beat by turns, with 16 clients. They failed no request, and [their entry](../decisions/longer-beats.md) has the figures. All runs of this entry took 102 core-hours.
