@@ -212,6 +212,7 @@ Written by `go run ./tools/journal`.
 - [Several loops, one sync and the steady path, beside release 0.2.0](measurements/loops-beside-0.2.0.md)
 - [Loops on real machines](measurements/loops-on-real-machines.md)
 - [Release 0.3.0 on one machine](measurements/one-machine-0.3.0.md)
+- [The work on speed, on one machine](measurements/one-machine-after-the-work-on-speed.md)
 - [The figures of 0.1.0 and 0.2.0](measurements/performance-before-0.3.0.md)
 - [The figures of 0.3.0](measurements/performance-of-0.3.0.md)
 - [An independent attack on the proofs of limits](measurements/proofs-of-limits.md)

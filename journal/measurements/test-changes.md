@@ -1446,7 +1446,7 @@ An independent check of the lines that were removed from fault tests and checker
 - `TestFoldsGoAtAnEvenPace` [has no surveys](../bugs/the-test-of-folds-counted-a-survey.md).
 - The tests of `server/messages` [run in virtual time](../bugs/a-stall-failed-the-test-of-held-offers.md).
 
-Neither has another load, limit or count. An independent reader found the first as strict about folds. The second awaits a verdict.
+Neither has another load, limit or count. An independent reader found the first as strict about folds. Another found that the second has the same steps and assertions, and only its clock has changed.
 
 `TestShelvesThatHaveFilledTheirDiskGiveBackWhatIsDeleted` [writes on until the engine has seen its disk full](../bugs/a-test-of-full-shelves-starves-in-the-gate.md). **Verdict** of an independent reader on `8bedc8d5`: as strict.
 
