@@ -7,4 +7,6 @@ A stopping node's refusals then waited for the client's next frame, or for the c
 
 **Fix.** A loop that ends sends what is left, and ends the beat.
 
+**Cost.** Not timed. It runs once, as a loop ends.
+
 **Test.** `TestNoAnswerWaitsForTheBeatOfALoopThatHasEnded` fails without that. Its first form always failed, for a stamp that cannot be sent. Its second always passed, since a connection's first answer leaves with its credit.

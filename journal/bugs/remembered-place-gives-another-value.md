@@ -18,4 +18,6 @@ The wrong value then entered the row cache. From there a leader could have built
 **Fix.** The reader of a rewritten file refuses a row that reaches into the next former block (`ValueIndex.reachesNext`). The file's own index says where that begins, so no format changes, and a file that was never rewritten pays nothing.
 Forgetting all of a file's places at its rewrite would also do, but would visit every page of the key index, and send the live ones through Pebble again.
 
+**Cost.** That one check for each read of a rewritten file. It was not timed.
+
 **Test.** `TestAPlaceThatARewriteHasFilledAgainGivesNoOtherKeysValue`. Without the fix 7 of 20 single rounds failed, and the test has ten. With it none of 60 did.

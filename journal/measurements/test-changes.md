@@ -1457,6 +1457,7 @@ Another independent reader went through these.
 - `TestFoldsGoAtAnEvenPace` is as strict about folds. No test covers the pace of surveys.
 - **Weaker, and restored:** `TestWarmingNeverCachesAStaleRow` went from a quarter of small values to a hundredth. It now runs its rounds with each share, and passed 21 runs.
 - The pace of middling snapshots, `TestOnlySilenceEndsATransfer`, the tests of restores and `TestWhenANodeKeepsABeat` changed with the product.
+- In `restore_prefix_test.go`, three tests wrote to the target of an interrupted restore, which is now closed. Two demand the refusal. **The third, beside collections after a kill, has lost those writes, and so checks less.**
 
 ### Tests of the simulator that pass by their draw
 The gate's draws are fixed, so these cannot fail there by chance. But any change of the protocol redraws them. [They were seen in two trials](../decisions/cold-replicas.md), and none has been traced.

@@ -47,10 +47,10 @@ func (f directFile) WriteAt(b []byte, at int64) (int, error) { return f.count(f.
 // In Pebble the small stages share a table, which so has slices of both kinds.
 func TestOnlyAStageThatIsToBeReadIsCached(t *testing.T) {
 	probe, err := os.OpenFile(filepath.Join(t.TempDir(), "probe"), os.O_CREATE|os.O_WRONLY|unix.O_DIRECT, 0o600)
-	if err != nil {
-		t.Skip("this file system has no direct writes: ", err)
+	canWriteDirectly := err == nil // Where it cannot, all goes through the page cache, and the rest holds.
+	if canWriteDirectly {
+		probe.Close()
 	}
-	probe.Close()
 	const valueBytes = 1000
 	values := make([]byte, 10_000*valueBytes)
 	rand.Read(values)
@@ -76,7 +76,8 @@ func TestOnlyAStageThatIsToBeReadIsCached(t *testing.T) {
 			}
 			Must(t, stage.Prepare(nil))
 			prepared = append(prepared, stage)
-			if share := float64(fs.bytes.Load()-before) / float64(s.pairs*valueBytes); s.skips && share < 0.75 || !s.skips && share > 0.25 {
+			share := float64(fs.bytes.Load()-before) / float64(s.pairs*valueBytes)
+			if past := s.skips && canWriteDirectly; past && share < 0.75 || !past && share > 0.25 {
 				t.Errorf("%v, %+v: %.2f of it went past the page cache", layout, s, share)
 			}
 		}
